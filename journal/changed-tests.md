@@ -236,3 +236,21 @@ Someone who wrote none of them read these changes. An old form was run only wher
 | `wild_noise.py` | As strict. `missing=none` only keeps the upload from refusing a wild value as a code for a gap. The cases, reference and limits are the same. Forty cases (seed 270731) were all answered, within 0.28 of their bounds |
 | `millions.py` | Another algorithm. On 100,000 sites it is within 1e-15 of `exact/fourier.py` |
 | `multiscale_tampering.rs`, `test_tutorial.py`, `test_network.py`, `test_large_panels.py`, and the other Rust tests | New interfaces or shared helpers, with the same limits and more cases |
+
+## After 555d46dc: the reading of tables
+
+Someone who did not write the first two changes read them.
+
+| Test | Verdict |
+|---|---|
+| `columns_that_are_not_wanted_tell_the_decimal_mark_too`, now `only_columns_that_are_wanted_tell_the_decimal_mark` | The old form demanded the bug: that an unused column settles `1,234`. The new one keeps both its checks with that column in use, and adds the refusal without it |
+| `test_files.py`, "a zone only in the data" | As strict: one exact time, through all three doors. The old form read a date at new sites as midnight in UTC, for data in Tokyo. It is now midnight in Tokyo, 15 hours after the data's first time |
+| `tests/messy` | Its truth took new times without a zone for UTC, and now takes them on the data's clock. Stricter in one way: R may no longer refuse a frame's text. Only its author has read this change |
+| `r_drops_the_zone_of_a_geopackage` | Its new times were meant in UTC for data in any zone, and now say so. The files of data, the right numbers and the limits are the same. Only its author has read this change |
+| `r_fits_empty_cells_that_terra_overlooks` | One layer has a true -128 five times among -12 to 12, which is now doubted as 128 already was. The test says `missing = "none"`, so an empty cell that is overlooked is still fitted, and still fails it. Only its author has read this change |
+
+## The shift under REML
+
+| Test | Verdict of a reader who did not change it |
+|---|---|
+| `test_logs.py::test_a_fit_estimates_the_shift_with_its_error_interval_and_test` | The old one was wrong under REML: it demanded the maximum with the Jacobian of `n` rows for a density of `n - p` contrasts, which falls as `-p log(shift)` even for Gaussian values ([the bug](bug-surplus-jacobian.md)). The new one is as strict: the same data and limits, against dense algebra with `(n - p) / n` of the Jacobian. `loglik` is still held to the documented formula to 1e-8. Without REML nothing changed |

@@ -5,12 +5,14 @@ use std::sync::LazyLock;
 
 use crate::Use;
 use crate::error::Sighting;
-use crate::strays::Ends;
+use crate::strays::{Ends, Stray};
 
 /// Numbers are counted in bins of half an octave, from 1 to 2^128, for each sign.
 const BINS: usize = 256;
 /// Numbers within this share of a code are its close neighbours.
 const CLOSE: f64 = 0.02;
+/// The code of images of bytes. It is too common a number to be doubted as the usual codes are.
+const LAST_BYTE: f64 = 255.0;
 
 /// The usual codes, by bin.
 static CODES: LazyLock<Vec<Vec<f64>>> = LazyLock::new(|| {
@@ -73,6 +75,8 @@ pub struct Spread {
     counts: Vec<u32>,
     /// Of those among them that are [close](CLOSE) to a code in their bin.
     close: Vec<u32>,
+    /// Of those that are as close below [`LAST_BYTE`].
+    below_last_byte: u64,
     ends: Ends,
     /// How often each code came, and where it first did.
     codes: BTreeMap<u64, (u64, Sighting)>,
@@ -83,6 +87,7 @@ impl Default for Spread {
         Self {
             counts: vec![0; 2 * BINS],
             close: vec![0; 2 * BINS],
+            below_last_byte: 0,
             ends: Ends::default(),
             codes: BTreeMap::new(),
         }
@@ -90,7 +95,7 @@ impl Default for Spread {
 }
 
 impl Spread {
-    pub fn add(&mut self, number: f64, sighting: impl FnOnce() -> Sighting) {
+    pub fn add(&mut self, number: f64, sighting: impl Fn() -> Sighting) {
         let bin = bin(number);
         if CODES[bin].iter().any(|code| (number - code).abs() <= CLOSE * code.abs()) {
             match CODES[bin].iter().find(|&&code| is_written_for(number, code)) {
@@ -101,6 +106,7 @@ impl Spread {
             }
         }
         self.counts[bin] += 1;
+        self.below_last_byte += u64::from(((1.0 - CLOSE) * LAST_BYTE..LAST_BYTE).contains(&number));
         self.ends.add(number, sighting);
     }
 
@@ -124,24 +130,64 @@ impl Spread {
         let usual = apart.map(|(_, (count, seen))| Apart { seen, count: *count, is_usual: true });
         let mut apart = Vec::from_iter(usual.chain(self.strays(role)));
         apart.sort();
+        apart.dedup_by(|one, other| one.seen.text == other.seen.text);
         apart
     }
 
     /// The codes that are in no list. A station's coordinates and covariates come again in each of its rows, however
-    /// extreme they are, so only -1 is doubted in a covariate, and nothing in a coordinate.
+    /// extreme they are, so fewer numbers are doubted in a covariate, and none in a coordinate.
     fn strays(&self, role: Use) -> impl Iterator<Item = Apart<'_>> {
-        let (is_measured, near_zero) = (role == Use::Number, u64::from(self.counts[0]));
-        // The tail of true numbers would have passed through 0 and 1, and through any other negative number on its way.
-        let lowest = self.ends.lowest().filter(|it| {
-            (is_measured || role == Use::Term && it.number == -1.0)
-                && (it.count > near_zero || it.count > 1 && (self.ends.has_fractions || it.number < -1.0))
+        let (is_measured, is_term) = (role == Use::Number, role == Use::Term);
+        let negatives = self
+            .ends
+            .negatives()
+            .filter(move |it| (is_measured || is_term && it.number == -1.0) && self.is_no_tail(it));
+        let ends = self.ends.lowest().into_iter().chain(self.ends.highest()).filter(move |it| {
+            let is_like_a_code = it.number < -100.0 || is_near_a_limit(it.number);
+            is_measured && it.count > 2 && self.is_alone(it)
+                || (is_measured || is_term) && self.ends_bytes(it, is_measured)
+                || (is_measured || is_term) && is_like_a_code && self.dwarfs_all(it)
         });
-        let highest = self.ends.highest().filter(|it| {
-            let bin = bin(it.number);
-            is_measured && it.count > 2 && bin > 3 && total(&self.counts[bin - 3..=bin]) == it.count
-        });
-        lowest.into_iter().chain(highest).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
+        negatives.chain(ends).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
     }
+
+    /// The tail of true numbers would have passed through 0 and 1, and through other negative numbers on its way to this one.
+    fn is_no_tail(&self, &Stray { number, count, .. }: &Stray) -> bool {
+        let (near_zero, has_fractions) = (u64::from(self.counts[0]), self.ends.has_fractions);
+        match self.ends.below_zero - count {
+            0 => count > near_zero || count > 1 && (has_fractions || number < -1.0),
+            others => count > 1 + 2 * others && (count > near_zero || has_fractions && count > 5 * others),
+        }
+    }
+
+    /// Whether whole numbers end in a spike at 255. In a covariate, no other may have half of that.
+    fn ends_bytes(&self, end: &Stray, is_measured: bool) -> bool {
+        let is_spike = end.number == LAST_BYTE && end.count > 4 + 2 * self.below_last_byte;
+        let is_highest = self.ends.highest().is_some_and(|it| it.number == LAST_BYTE);
+        let is_far = || total(&self.counts[bin(128.0)..BINS]) == end.count;
+        is_spike && is_highest && !self.ends.has_fractions && (is_measured || is_far())
+    }
+
+    /// Whether no other number of its sign has over a third of its size, or so.
+    fn is_alone(&self, end: &Stray) -> bool {
+        let bin = bin(end.number);
+        bin % BINS > 3 && total(&self.counts[bin - 3..=bin]) == end.count
+    }
+
+    /// The same, for either sign.
+    fn dwarfs_all(&self, end: &Stray) -> bool {
+        let opposite = bin(-end.number);
+        self.is_alone(end) && total(&self.counts[opposite - 3..=opposite | (BINS - 1)]) == 0
+    }
+}
+
+/// Programs take their codes from the ends of a field's range, which are powers of two or of ten.
+fn is_near_a_limit(number: f64) -> bool {
+    let is_near = |base: u64| {
+        std::iter::successors(Some(base), |power| power.checked_mul(base))
+            .any(|power| power.abs_diff(number as u64) <= 10)
+    };
+    number > 9000.0 && (is_near(2) || is_near(10))
 }
 
 fn total(counts: &[u32]) -> u64 {

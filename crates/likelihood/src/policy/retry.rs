@@ -91,9 +91,7 @@ impl Failed<'_> {
     pub fn stopped(self, failure: Failure) -> Verdict {
         match failure {
             Failure::Damaged => self.damaged(),
-            Failure::Unavailable => {
-                self.attempt.clone().stuck("a part of the dataset could not be fetched".into())
-            }
+            Failure::Unavailable => self.attempt.clone().starts_over_or(Refusal::Unfetched),
             Failure::Memory => self.with_more_memory(2.0, Reason::Memory),
             Failure::Squeezed => self.with_more_memory(SQUEEZED_GROWTH, Reason::Squeezed),
             Failure::Pivot { site } if self.is_double() => {
@@ -201,6 +199,12 @@ impl Failed<'_> {
             return self.last_resort(Reason::Unpredictable, Refusal::Unpredictable);
         }
         self.tightened([AIM / excess, 1.0], Reason::Unpredictable, checked)
+    }
+
+    /// Rounding may have spoilt a small variance. Nothing unless a method has more digits for this request.
+    pub fn with_more_digits(self) -> Option<Verdict> {
+        let fallback = self.attempt.last_resort(self.order.rows.len())?;
+        Some(self.fall_back(Reason::Unpredictable, fallback))
     }
 
     /// The bound on its gradient was `excess` times too wide. There is only one such retry, so it aims well below.
@@ -355,9 +359,13 @@ impl Failed<'_> {
 impl Attempt {
     /// The verdict on a run of it that will never end by itself.
     pub fn stuck(self, why: String) -> Verdict {
+        self.starts_over_or(Refusal::Stuck(why))
+    }
+
+    fn starts_over_or(self, refusal: Refusal) -> Verdict {
         match self.retries.iter().filter(|retry| retry.reason == Reason::Stuck).count() + 1 < STUCK_ATTEMPTS {
             true => Verdict::Again(self.after(Reason::Stuck)),
-            false => Verdict::Refused(Refusal::Stuck(why)),
+            false => Verdict::Refused(refusal),
         }
     }
 

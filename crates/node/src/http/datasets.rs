@@ -60,10 +60,11 @@ pub async fn upload(
     Query(form): Query<Form>,
     body: Body,
 ) -> Reply<Dataset> {
+    let loan = loan.id()?;
     let (is_screened, incoming) = (codes.are_screened()?, app.node.datasets.receive(&caller, key.clone()));
     let (upload, _, _arrival) =
         take_in(&app, incoming, (body, form), is_screened).await.map_err(|it| it.error)?;
-    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan: loan.id(), ..upload }).await?;
+    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan, ..upload }).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
@@ -219,7 +220,7 @@ pub async fn stream(
 pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
     let dataset = app.ledger.dataset(&caller, id).await?;
     let _turn = app.checks.take(&caller, 1).await?;
-    let centre = app.node.datasets.centre(&caller, (&dataset, 1)).await?.map_err(invalid)?;
+    let centre = app.node.datasets.centre(&caller, &dataset).await?.map_err(invalid)?;
     app.ledger.confirm_token().await?;
     Ok(Json(DatasetCentre { centre }))
 }

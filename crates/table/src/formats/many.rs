@@ -2,6 +2,8 @@
 //!
 //! Only one is open at a time, so memory does not grow with their number.
 
+mod partitions;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -10,20 +12,24 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::Format;
 use crate::cells::labels::{folded, tidied};
-use crate::error::{InFile, excerpt, refused};
-use crate::part::{Heading, Part, Sink};
+use crate::error::{InFile, Place, excerpt, refused};
+use crate::part::{Cells, Heading, Part, Sink};
 use crate::source::Cursor;
 use crate::{Allowance, Error, Interface, Options, Result, Storage};
 
+/// No file system has a longer path. The limit bounds the columns that the names of folders can add.
+const LONGEST_PATH: usize = 16 << 10;
+
 pub struct Many {
-    files: Vec<(Arc<str>, Cursor)>,
+    /// Each with its path.
+    files: Vec<(String, Cursor)>,
     expected: Vec<String>,
     options: Options,
     interface: Interface,
     /// The columns of all the files, so that none is passed over for want of it in the first. Each has the storage that suits all.
     header: Vec<Heading>,
-    /// As for one text file, from the file that has most.
-    pub marks: [usize; 2],
+    /// That of the first file that [has one](Format::stand_in).
+    pub stand_in: Option<Error>,
     pub spares_the_comma: bool,
     /// As the last scan found them.
     scanned: Mutex<Vec<InFile>>,
@@ -33,27 +39,34 @@ pub fn open(
     files: Vec<(String, Cursor)>,
     (expected, options): (&[String], &Options),
     interface: Interface,
-    allowance: &Allowance,
 ) -> Result<(Format, Vec<Heading>)> {
+    if files.iter().any(|(path, _)| path.len() > LONGEST_PATH) {
+        return Err(refused(format!("a file's name may have {LONGEST_PATH} bytes; shorten it")));
+    }
     let mut many = Many {
-        files: files.into_iter().map(|(name, file)| (excerpt(&name, 300).into(), file)).collect(),
+        files,
         expected: expected.to_vec(),
         options: options.clone(),
         interface,
         header: Vec::new(),
-        marks: [0; 2],
+        stand_in: None,
         spares_the_comma: true,
         scanned: Mutex::default(),
     };
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
-        let (format, header) = many.open_one(nth, &allowance.rest())?;
-        many.marks = [0, 1].map(|mark| many.marks[mark].max(format.marks()[mark]));
+        let (format, header, _) = many.open_one(nth)?;
+        many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
-        allowance.take(new.iter().map(|it| 512 + 4 * it.name.len() as u64).sum())?;
         known.extend(new.iter().map(|it| alike(&it.name)));
         many.header.extend(new);
+        let zones: HashMap<_, _> = header.iter().map(|it| (alike(&it.name), &it.zone)).collect();
+        for own in many.header.iter_mut().filter(|own| own.zone.is_some()) {
+            if zones.get(&alike(&own.name)) != Some(&&own.zone) {
+                own.zone = None;
+            }
+        }
         // A day on which a column happened to be whole.
         let rounded = header.iter().filter(|it| it.storage == Storage::Rounded);
         let rounded: HashSet<_> = rounded.map(|it| alike(&it.name)).collect();
@@ -74,26 +87,26 @@ pub fn open(
 impl Many {
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
         let (mut files, mut rows, mut units) = (Vec::new(), 0, HashMap::new());
-        for (nth, (name, _)) in self.files.iter().enumerate() {
-            let allowance = allowance.rest();
-            let (format, header) = self.open_one(nth, &allowance)?;
-            let [points, commas] = format.marks();
-            let shows = [
-                points > 0 && commas == 0 || !format.spares_the_comma() && commas < 2,
-                commas > 0 && points == 0,
-            ];
-            let file = InFile { before: rows, name: name.clone(), shows };
+        for (nth, (path, _)) in self.files.iter().enumerate() {
+            let name = &shown(path);
+            let (format, header, constants) = self.open_one(nth)?;
             let own: Vec<_> = places
                 .iter()
                 .map(|&place| self.place_in(&header, place))
                 .try_collect()
                 .map_err(|it| named(name, it))?;
+            let [points, commas] = format.marks(&own);
+            let shows = [
+                points > 0 && commas == 0 || !format.spares_the_comma() && commas < 2,
+                commas > 0 && points == 0,
+            ];
+            let file = InFile { before: rows, name: name.clone(), shows };
             for (&place, &own) in places.iter().zip(&own) {
                 let Format::Text(text) = &format else { break };
                 let Some(unit) = text.units.get(own).map(tidied).filter(|unit| !unit.is_empty()) else {
                     continue;
                 };
-                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name));
+                let (first, other) = units.entry(place).or_insert_with(|| (unit.clone(), name.clone()));
                 if first.nfkc().ne(unit.nfkc()) {
                     let column = self.interface.column(&self.header[place].name);
                     let [unit, first] = [&unit, &*first].map(|unit| self.interface.cell(unit));
@@ -103,7 +116,15 @@ impl Many {
                 }
             }
             let mut stopped = None;
-            let scanned = format.scan(&own, &allowance, &mut |part| {
+            let width = header.len() - constants.len();
+            let stored = Vec::from_iter(own.iter().copied().filter(|&place| place < width));
+            let scanned = format.scan(&stored, allowance, &mut |mut part| {
+                for (column, &place) in own.iter().enumerate().filter(|(_, place)| **place >= width) {
+                    let (cell, mut cells) = (&constants[place - width], Cells::text());
+                    let first = Place { row: part.before + 1, line: None };
+                    (0..part.rows).try_for_each(|_| cells.push(cell, first, place).map(drop))?;
+                    part.columns.insert(column, cells);
+                }
                 rows += part.rows;
                 let part = Part { before: file.before + part.before, file: Some(file.clone()), ..part };
                 sink(part).inspect_err(|error| stopped = Some(error.clone()))
@@ -121,15 +142,23 @@ impl Many {
         files[..files.partition_point(|file| file.before < row)].last().cloned()
     }
 
-    fn open_one(&self, nth: usize, allowance: &Allowance) -> Result<(Format, Vec<Heading>)> {
-        let (name, file) = &self.files[nth];
-        Format::open(file.clone(), &self.expected, &self.options, self.interface, allowance)
-            .map_err(|it| named(name, it))
+    /// The header ends with any columns that the file has only in its path. Their cells come last.
+    fn open_one(&self, nth: usize) -> Result<(Format, Vec<Heading>, Vec<String>)> {
+        let ((path, file), mut constants) = (&self.files[nth], Vec::new());
+        let (format, mut header) = Format::open(file.clone(), &self.expected, &self.options, self.interface)
+            .map_err(|it| named(&shown(path), it))?;
+        for (name, cell) in partitions::on_path(path).filter(|_| matches!(format, Format::Parquet(_))) {
+            if header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name)) {
+                header.push(Heading { name, storage: Storage::Untyped, zone: None });
+                constants.push(cell);
+            }
+        }
+        Ok((format, header, constants))
     }
 
     /// Where a file with this `header` has the table's column at a `place`.
     fn place_in(&self, header: &[Heading], place: usize) -> Result<usize> {
-        let Heading { name, storage } = &self.header[place];
+        let Heading { name, storage, .. } = &self.header[place];
         let column = self.interface.column(name);
         match find(header, name).map(|found| (found, header[found].storage)) {
             None => Err(refused(format!(
@@ -158,6 +187,10 @@ fn alike(name: &str) -> String {
     folded(&tidied(name))
 }
 
+fn shown(path: &str) -> Arc<str> {
+    excerpt(path, 300).into()
+}
+
 fn named(file: &str, error: Error) -> Error {
-    if let Error::Refused(why) = error { refused(format!("{file}: {why}")) } else { error }
+    refused(format!("{file}: {error}"))
 }

@@ -4,13 +4,13 @@ use std::fmt::Display;
 use std::io::{self, BufReader, Read};
 
 use bytes::Bytes;
-use calamine::{DataRef, Reader, SheetType, Xlsx};
+use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
 
 use super::header::is_datum;
 use super::{choose, guarded, packing};
 use crate::error::{excerpt, refused};
 use crate::source::Cursor;
-use crate::{Allowance, Error, Interface, Options, Result};
+use crate::{Error, Interface, Options, Result};
 
 /// Excel's own limits.
 const MOST_ROWS: u32 = 1 << 20;
@@ -18,36 +18,50 @@ const MOST_COLUMNS: u32 = 1 << 14;
 /// The most XML that a workbook may unpack to, and the most text that a sheet may become.
 const MOST_BYTES: u64 = 4 << 30;
 
+/// Begins each cell of the text that the sheet has as a number. It is invisible, so it is trimmed off with the spaces.
+pub const STORED: char = '\u{2060}';
+
 type Workbook = Xlsx<BufReader<Cursor>>;
 
-pub fn as_text(
-    file: &Cursor,
-    options: &Options,
-    interface: Interface,
-    allowance: &Allowance,
-) -> Result<Bytes> {
-    reserve(file, allowance)?;
+/// With any refusal of a [stand-in](super::Format::stand_in).
+pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result<(Bytes, Option<Error>)> {
+    check_size(file)?;
     guarded(unreadable, || {
         let mut workbook = Workbook::new(BufReader::new(file.clone())).map_err(unreadable)?;
         let sheets = workbook.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
         let mut widths = indexmap::IndexMap::new();
         for name in Vec::from_iter(sheets.map(|sheet| sheet.name.clone())) {
             let (mut width, mut has_data, mut last_datum) = (0, false, None);
-            each_cell(&mut workbook, &name, allowance, |(row, column), cell| {
+            each_cell(&mut workbook, &name, |(row, column), cell| {
                 width = width.max(column + 1);
                 has_data = has_data || is_datum(cell) && last_datum.replace(row) == Some(row);
                 Ok(())
             })?;
+            if width == 0 && options.table.as_ref() == Some(&name) {
+                return Err(refused(format!("the sheet {} is empty; name another", interface.cell(&name))));
+            }
+            has_data = has_data || has_row_of_formulas(&mut workbook, &name)?;
             widths.extend((width > 0).then_some((name, (width, has_data))));
         }
         // A sheet of notes has no row with two numbers, so it cannot hold sites.
         if widths.values().any(|&(_, has_data)| has_data) {
             widths.retain(|name, (_, has_data)| *has_data || options.table.as_ref() == Some(name));
         }
-        let name = choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
+        let (name, stand_in) =
+            choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
+        let is_hidden = workbook
+            .sheets_metadata()
+            .iter()
+            .any(|it| it.name == name && it.visible != SheetVisible::Visible);
+        if is_hidden && options.table.as_ref() != Some(&name) {
+            let option = interface.option("table", &name);
+            return Err(refused(format!(
+                "the only table of the Excel workbook is on a hidden sheet; say {option} if that is meant"
+            )));
+        }
         let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name].0 - 1);
         let mut is_first = true;
-        each_cell(&mut workbook, &name, allowance, |place, cell| {
+        each_cell(&mut workbook, &name, |place, cell| {
             if place <= at && !std::mem::take(&mut is_first) {
                 return Err(unreadable("its cells are out of order"));
             }
@@ -55,7 +69,6 @@ pub fn as_text(
             if text.len() as u64 + commas > MOST_BYTES {
                 return Err(unreadable("it is too large"));
             }
-            allowance.take(2 * (commas + 2 * cell.len() as u64 + 2))?;
             while at < place {
                 text.push(if at.1 == last { '\n' } else { ',' });
                 at = if at.1 == last { (at.0 + 1, 0) } else { (at.0, at.1 + 1) };
@@ -69,27 +82,18 @@ pub fn as_text(
             Ok(())
         })?;
         text.extend((at.1..last).map(|_| ','));
-        Ok(text.into())
+        Ok((text.into(), stand_in))
     })
 }
 
-/// The library holds the shared strings and the styles whole, and of a sheet as much as one cell may be. The sizes that
-/// an archive states may lie, so its members are unpacked and measured.
-fn reserve(file: &Cursor, allowance: &Allowance) -> Result<()> {
+/// The sizes that an archive states may lie, so its members are unpacked and measured.
+fn check_size(file: &Cursor) -> Result<()> {
     let (mut archive, mut total) = (packing::archive(file)?, 0);
     for index in 0..archive.len() {
-        let mut member = archive.by_index(index).map_err(unreadable)?;
-        let growth = if member.name().is_ok_and(|name| name.starts_with("xl/worksheets/")) { 1 } else { 6 };
-        loop {
-            (allowance.checkpoint)();
-            let bytes = io::copy(&mut member.by_ref().take(16 << 20), &mut io::sink()).map_err(unreadable)?;
-            total += bytes;
-            allowance.take(growth * bytes)?;
-            if total > MOST_BYTES {
-                return Err(unreadable("it is too large"));
-            } else if bytes == 0 {
-                break;
-            }
+        let member = archive.by_index(index).map_err(unreadable)?;
+        total += io::copy(&mut member.take(MOST_BYTES + 1 - total), &mut io::sink()).map_err(unreadable)?;
+        if total > MOST_BYTES {
+            return Err(unreadable("it is too large"));
         }
     }
     Ok(())
@@ -99,12 +103,10 @@ fn reserve(file: &Cursor, allowance: &Allowance) -> Result<()> {
 fn each_cell(
     workbook: &mut Workbook,
     sheet: &str,
-    allowance: &Allowance,
     mut visit: impl FnMut((usize, usize), &str) -> Result<()>,
 ) -> Result<()> {
     let mut cells = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
     while let Some(cell) = cells.next_cell().map_err(unreadable)? {
-        (allowance.checkpoint)();
         let ((row, column), text) = (cell.get_position(), spelt(cell.get_value()));
         if row >= MOST_ROWS || column >= MOST_COLUMNS {
             return Err(unreadable("a cell is outside the sheet"));
@@ -115,14 +117,28 @@ fn each_cell(
     Ok(())
 }
 
+/// Whether two formulas share a row. Those that were never worked out have no values, but their sheet may still be the table.
+fn has_row_of_formulas(workbook: &mut Workbook, sheet: &str) -> Result<bool> {
+    let (mut cells, mut last) = (workbook.worksheet_cells_reader(sheet).map_err(unreadable)?, None);
+    while let Some(cell) = cells.next_formula().map_err(unreadable)? {
+        let row = cell.get_position().0;
+        if !cell.get_value().is_empty() && last.replace(row) == Some(row) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 fn spelt(cell: &DataRef) -> String {
     match cell {
         DataRef::Empty => String::new(),
         DataRef::Int(number) => number.to_string(),
-        DataRef::Float(number) => number.to_string(),
+        DataRef::Float(number) => format!("{STORED}{number}"),
         DataRef::Bool(truth) => truth.to_string().to_uppercase(),
-        DataRef::SharedString(text) => (*text).into(),
-        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => text.clone(),
+        DataRef::SharedString(text) => text.trim_start_matches(STORED).into(),
+        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
+            text.trim_start_matches(STORED).into()
+        }
         DataRef::Error(error) => error.to_string(),
         // A time of day is a fraction of the day before Excel's first, and 24:00 is the whole of it.
         DataRef::DateTime(clock) if clock.is_duration() || clock.as_f64() <= 1.0 => {

@@ -6,6 +6,7 @@ mod new_sites;
 mod outgoing;
 mod pollutants;
 mod rows;
+mod times;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -46,6 +47,11 @@ pub struct ColumnOptions {
     #[arg(long, value_name = "COLUMN[,COLUMN]")]
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
+
+    /// Whether those are dates, once the data has been read.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dated: Option<bool>,
 
     /// A column with a known error variance for each row, which is added to the nugget
     #[arg(long, value_name = "COLUMN")]
@@ -110,6 +116,9 @@ pub struct Terms {
     /// Whether the first factor has a coefficient for each level, as it must in a mean with no constant term.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub every_level: bool,
+    /// Whether a saved fit has them. Later rows may then have only one level of a factor.
+    #[serde(skip)]
+    pub is_of_a_fit: bool,
 }
 
 /// Measurements that are ready for the cluster.
@@ -138,6 +147,7 @@ impl Data {
     pub fn read(path: &Path, options: &ColumnOptions, terms: &Terms, model: &Model) -> Result<Self, Error> {
         let file = File::open(path, &options.expected(terms), &options.reading)?;
         let (sites, mut columns) = options.sites_and_value(&file)?;
+        file.table.units().iter().for_each(|units| note(format_args!("Passed over a row of units: {units}")));
         let (axes, has_time) = (columns.len() - 1, model.has_time());
         let [time, replicate, noise] = options.further(&file, has_time)?;
         let (has_replicate, has_noise) = (replicate.is_some(), noise.is_some());
@@ -161,7 +171,7 @@ impl Data {
         columns
             .iter_mut()
             .zip(&cells)
-            .try_for_each(|(column, cells)| column.learn(cells, &mut has_constant))?;
+            .try_for_each(|(column, cells)| column.learn(cells, &mut has_constant, terms))?;
         name_apart(&mut columns);
         rows.report.iter().for_each(note);
         for (column, level) in
@@ -230,6 +240,7 @@ impl Data {
                 lon_lat,
                 centre: marks.centre,
                 nugget_levels,
+                dated: beside.iter().find_map(|it| it.wanted.dated),
                 ..options.clone()
             },
             marks,
@@ -251,6 +262,11 @@ impl Data {
             .flat_map(Column::names)
             .chain(self.pollutants.iter().flat_map(Pollutants::terms))
             .collect()
+    }
+
+    /// Whether each term is a number here just if it was one in a fit that had these `covariates`.
+    pub fn has_terms_like(&self, covariates: &[String]) -> bool {
+        self.terms.iter().all(|term| term.is_factor() != covariates.contains(&term.name))
     }
 
     /// The user's names for the two pollutants, if `--value` has two.
