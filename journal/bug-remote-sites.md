@@ -9,6 +9,7 @@ Towns with districts did the same. [`tests/layouts.py`](../tests/layouts.py) the
 It, or one of the block's own cells, straddled a gap. The centre of such a box is far from its sites, so no cell beside those sites chose it, and it chose none of them.
 
 Now each site also chooses the three other cells that have the nearest sites, and the parents of neighbours are neighbours. That alone mended all 14 layouts.
+In a gang the points round a piece come as a record of their own. Read as chunks they were kept, and a member held up to six times its share.
 We did not split a cell's box at its gaps: sixteen sites that are strung out evenly beside a dense region have no gap of their own.
 
 **Second cause: strips.** With that mend, 800,000 sites with two remote ones were still refused. A box with a remote site stays long, so every cut was parallel to the last.

@@ -82,9 +82,9 @@ impl Hierarchy {
         let mut filled = rows.clone();
         filled.resize(rows.len().next_multiple_of(Self::sites_in_cell(levels)), rows[rows.len() - 1]);
         let ordered = sites.select(&filled);
-        let points = Vec::from_iter((0..rows.len()).map(|site| ordered.charted(site)));
+        let points = Paged::from(Vec::from_iter((0..rows.len()).map(|site| ordered.charted(site))));
         let finest = Parts::of(&points, 0, sites.stack());
-        let chosen = finest.search(|tree| tree.chosen_by_finest(0, &ordered));
+        let chosen = finest.search(|tree| tree.chosen_by_finest(0, &points));
         let of_level = |(level, (parts, mut neighbours)): (usize, (Parts, Vec<_>))| {
             let mut grains = Self::grains(&points, level);
             neighbours.resize(filled.len() / Self::sites_in_cell(level), Box::default());

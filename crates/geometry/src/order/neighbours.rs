@@ -12,7 +12,8 @@ use itertools::Itertools;
 use tile::PANEL;
 
 use super::{Parts, SIBLINGS};
-use crate::sites::{Bounds, Sites, squared_distance};
+use crate::Paged;
+use crate::sites::{Bounds, squared_distance};
 
 /// The nearest cells are neighbours whichever way they lie.
 const NEAREST: usize = 8;
@@ -75,8 +76,8 @@ impl<'a> Tree<'a> {
         lists
     }
 
-    /// The same at the finest level, where those that its `sites` choose follow. Any padding repeats the last site.
-    pub fn chosen_by_finest(&self, piece: usize, sites: &Sites) -> Vec<Vec<u32>> {
+    /// The same at the finest level, where those that its `sites` choose follow.
+    pub fn chosen_by_finest(&self, piece: usize, sites: &Paged<[f64; 3]>) -> Vec<Vec<u32>> {
         let (mut lists, first) = (self.chosen_by(piece), self.piece(piece).owners[0]);
         crate::in_parallel(lists.chunks_mut(GROUP).enumerate(), |(group, lists)| {
             crate::checkpoint();
@@ -97,7 +98,7 @@ impl<'a> Tree<'a> {
     /// two [halves](Self::halves). Of two that are as near, the earlier wins, however the tree is cut into pieces.
     fn approach(
         &self,
-        from @ (point, cell, sites): ([f64; 3], u32, &Sites),
+        from @ (point, cell, sites): ([f64; 3], u32, &Paged<[f64; 3]>),
         [tier, above]: [usize; 2],
         nearest: &mut [(f64, usize); NEAREST_TO_A_SITE],
     ) {
@@ -202,8 +203,9 @@ pub(crate) fn inherit(first: u32, lists: &mut [Vec<u32>], pairs_from_below: &[[u
     }
 }
 
-fn points_of(cell: u32, sites: &Sites) -> impl Iterator<Item = [f64; 3]> {
-    (cell as usize * PANEL..sites.len()).take(PANEL).map(|site| sites.charted(site))
+fn points_of(cell: u32, sites: &Paged<[f64; 3]>) -> impl Iterator<Item = [f64; 3]> {
+    let first = cell as usize * PANEL;
+    sites[first..sites.len().min(first + PANEL)].iter().copied()
 }
 
 /// Most cells find their neighbours among those around their group. Only the others search the whole tree.

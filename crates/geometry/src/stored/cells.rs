@@ -35,6 +35,25 @@ impl Record for Boxes {
     }
 }
 
+/// A piece's points, with a page for each chunk. A reader would keep the chunks themselves, and does not keep these.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Points(Piece);
+
+impl Record for Points {
+    type Summary = ();
+    type Page = Vec<[f64; 3]>;
+    const LIFE: Life = Life::Run;
+
+    fn home(&self) -> Home {
+        self.0.home()
+    }
+
+    fn make(&self, store: &Arc<Store>) -> ((), Vec<Self::Page>) {
+        let form = Form::of(store);
+        ((), form.points(form.sites_in(self.0.nth)).chunks(CHUNK).map(Vec::from).collect())
+    }
+}
+
 /// The neighbours that a piece's cells choose, with a page for each lower level. Its summary has those that are in other
 /// pieces, each after the cell that chose it.
 #[derive(Serialize, Deserialize)]
@@ -57,7 +76,7 @@ impl Record for Seen {
             let most = form.piece / form.stack().map_or(Hierarchy::sites_in_cell(level), |_| 1);
             let tree = Tree::new(form.boxes.clone(), most, &fetch);
             let mut lists = match level {
-                0 => tree.chosen_by_finest(self.0.nth, &form.unpadded_sites()),
+                0 => tree.chosen_by_finest(self.0.nth, &form.all_points()),
                 _ => tree.chosen_by(self.0.nth),
             };
             inherit(own.start, &mut lists, &from_below);
@@ -224,6 +243,13 @@ impl Form {
             Cells::of(neighbours, discs, grains)
         };
         grains.into_iter().enumerate().map(of_level).map(Arc::new).collect()
+    }
+
+    fn all_points(&self) -> Paged<[f64; 3]> {
+        let form = self.clone();
+        Paged::lazy(self.sites, CHUNK, move |Range { start, .. }| {
+            form.store.page(&Points(form.nth_piece(start / form.piece)), start % form.piece / CHUNK)
+        })
     }
 
     fn cells_in(&self, piece: Piece, level: usize) -> Range<u32> {

@@ -105,6 +105,7 @@ pub fn kinds() -> Kinds {
         .record::<form::Numbers>()
         .record::<form::Heading>()
         .record::<cells::Boxes>()
+        .record::<cells::Points>()
         .record::<cells::Seen>()
         .record::<cells::Lower>()
         .survey::<cells::Upper>()

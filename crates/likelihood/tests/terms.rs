@@ -1,0 +1,167 @@
+//! Every term of the bound is charged in real runs, and so is each measurement that it is made from.
+
+mod common;
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use check::{Checked, Setting, Sums};
+use common::{Spy, Trial, attempt, evaluation, far_field, large_panel, multiscale, problem};
+use covariance::simulate::Case;
+use covariance::{Mean, Model, Transformation};
+use geometry::Dataset;
+use likelihood::faults::{self, Place};
+use likelihood::graph::{Summary, Tile};
+use likelihood::{Attempt, Kernels, Mode, Problem, Request, Verdict};
+use ptg::{Node, Outcome};
+use serde_json::{Value, from_value, to_value};
+
+/// Keeps the sums that a graph ends with.
+#[derive(Clone, Default)]
+struct Ended(Rc<RefCell<Value>>);
+
+impl Spy for Ended {
+    fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
+        if let Outcome::Finished(Summary::Ending(ending), _) = outcome {
+            self.0.replace(to_value(Sums::clone(ending.sums.as_ref().unwrap())).unwrap());
+        }
+    }
+}
+
+fn measured(problem: &Problem, attempt: Attempt) -> (Value, Setting) {
+    let (ended, setting) = (Ended::default(), evaluation(problem, &attempt, 2).setting().clone());
+    Trial::on(2).run(problem, attempt, ended.clone()).unwrap();
+    (ended.0.take(), setting)
+}
+
+/// By name. They must add up to the bound.
+fn terms(sums: &Value, setting: &Setting) -> BTreeMap<String, f64> {
+    let checked = Checked::new(&from_value(sums.clone()).unwrap(), setting);
+    let terms: BTreeMap<String, f64> = from_value(to_value(checked.terms).unwrap()).unwrap();
+    assert!((terms.values().sum::<f64>() / checked.error() - 2.0).abs() < 1e-14, "{terms:?}");
+    terms
+}
+
+/// Sets the numbers under a `path` of fields to zero. It goes through all items of a list, unless it names one.
+fn erase(value: &mut Value, path: &[&str]) {
+    match (value, path) {
+        (Value::Array(items), _) => match path.first().and_then(|it| it.parse::<usize>().ok()) {
+            Some(nth) => erase(&mut items[nth], &path[1..]),
+            None => items.iter_mut().for_each(|item| erase(item, path)),
+        },
+        (Value::Object(fields), [name, rest @ ..]) => erase(&mut fields[*name], rest),
+        (number @ Value::Number(_), []) => *number = 0.into(),
+        _ => {}
+    }
+}
+
+/// Each term must fall if any one of the sums that are listed after it is erased.
+fn assert_charged(problem: &Problem, attempt: Attempt, sources: &[(&str, &str)]) {
+    let (sums, setting) = measured(problem, attempt);
+    let whole = terms(&sums, &setting);
+    for &(term, paths) in sources {
+        for path in paths.split(' ') {
+            let mut fewer = sums.clone();
+            erase(&mut fewer, &Vec::from_iter(path.split('.')));
+            assert!(terms(&fewer, &setting)[term] < whole[term], "`{term}` owes nothing to `{path}`");
+        }
+    }
+}
+
+#[test]
+fn the_multiscale_method_charges_each_of_its_terms() {
+    let mean = Mean { intercept: true, covariates: vec!["x".into()] };
+    let request = Request { mean, restricted: true, ..far_field(Case::Medium.model()) };
+    let sources = [
+        ("probes", "moments.squares moments.across"),
+        ("coarse_probes", "defect"),
+        ("rough_operator", "far_field.errors.0.norms far_field.errors.0.squares far_field.own_squares.0"),
+        ("rough_operator", "far_field.errors.0.magnified far_field.errors.0.rounded_squares"),
+        ("rough_operator", "far_field.own_squares.1 far_field.overlaps"),
+        ("expansions", "expanded"),
+        ("coarse_expansions", "coarse_errors.expansions coarse_weighed.0 sensitivity.overlaps"),
+        ("residual", "moments.squares moments.across"),
+        ("fine_operator", "far_field.forms far_field.net_witness.0 far_field.net_witness.1"),
+        ("mean", "moments.squares far_field.forms"),
+        (
+            "traces",
+            "sensitivity.levels.matrix sensitivity.levels.sums.centred sensitivity.levels.sums.totals",
+        ),
+        ("cholesky_trace", "coarse_errors.rounding coarse_weighed.1 sensitivity.overlaps"),
+        ("entries_in_defect", "sensitivity.levels.weights"),
+        ("entries_in_form", "far_field.errors.1.weights"),
+        ("entries_in_form", "far_field.errors.1.sample.1.squares far_field.errors.1.sample.1.sum"),
+        ("passes", "moments.squares"),
+        ("slack", "far_field.differences far_field.own_differences far_field.errors.1.norms grams.data"),
+        ("slack", "far_field.errors.1.gain far_field.errors.1.moved far_field.errors.1.coefficients"),
+        ("sums", "grams.data grams.solution by_weights"),
+    ];
+    assert_charged(&problem(Case::Medium, 8_000), multiscale(request, 3, 32), &sources);
+}
+
+#[test]
+fn so_does_the_whole_factor_of_transformed_values() {
+    let rows = (0..300).map(|nth| format!("{},{},{}\n", nth * 61 % 997, nth * nth % 991, 1 + nth % 7));
+    let dataset = Dataset::from_csv(format!("x,y,value\n{}", String::from_iter(rows)).as_bytes()).unwrap();
+    let model = Model::matern(1.0, 90.0, 0.5, 0.1).transformed(Some(Transformation::Log));
+    let sources = [
+        ("probes", "defect"),
+        ("residual", "grams.residual"),
+        ("cholesky_trace", "sensitivity.overlaps"),
+        ("entries_in_defect", "sensitivity.overlaps defect"),
+        ("entries_in_form", "grams.absolute"),
+        ("passes", "grams.asymmetry grams.residual"),
+        ("slack", "grams.absolute grams.asymmetry grams.data"),
+        ("sums", "grams.data log_pivots.hi"),
+        ("jacobian", "grams.jacobian.roundoffs"),
+    ];
+    assert_charged(&Problem::new(dataset), attempt(model, Mode::Double, 128), &sources);
+}
+
+#[test]
+fn so_does_the_method_for_many_stations() {
+    let (problem, attempt) = large_panel();
+    let sources = [
+        ("probes", "modes.complete.squares modes.complete.across modes.excess.squares"),
+        ("probes", "modes.gaps.squares modes.gaps.across"),
+        ("rough_operator", "modes.operator"),
+        ("witnesses", "modes.witnesses"),
+        ("residual", "grams.residual modes.forms.residuals"),
+        ("fine_operator", "modes.forms.operator"),
+        ("traces", "modes.rounding"),
+        ("sums", "modes.forms.share modes.forms.vectors"),
+    ];
+    assert_charged(&problem, attempt, &sources);
+}
+
+/// With this many groups of sites, the two operators' differences are charged by their scatter and not by their sizes.
+#[test]
+fn a_fault_in_the_far_field_is_caught_or_bounded_where_its_witness_is_narrowed() {
+    let (problem, request) = (problem(Case::Medium, 65_000), far_field(Case::Medium.model()));
+    let (ended, visits) = (Ended::default(), Rc::new(Cell::new(0)));
+    let with_fault = |spoilt: std::ops::Range<usize>, error: f64| {
+        let count = visits.clone();
+        let fault = move |place, entries: &mut [f64]| {
+            if place == Place::Multiplied && spoilt.contains(&count.replace(count.get() + 1)) {
+                entries.iter_mut().for_each(|entry| *entry *= 1.0 + error);
+            }
+        };
+        visits.set(0);
+        let attempt = multiscale(request.clone(), 3, 128);
+        faults::with(fault, || Trial::on(1).run(&problem, attempt, ended.clone()).unwrap().0)
+    };
+    let Verdict::Answer(sound) = with_fault(0..0, 0.0) else { panic!("it fails with no fault") };
+    let (sums, all) = (ended.0.take(), visits.get());
+    let first = |name: &str, nth: usize| sums["far_field"][name][nth][0].as_f64().unwrap();
+    assert!(first("net_witness", 0).abs() + 4.0 * first("witness", 1).sqrt() < first("witness", 0));
+    let is_stopped = |(nth, error): (usize, f64)| {
+        let first = all * nth / 7;
+        let Verdict::Answer(answer) = with_fault(first..first + all / 500, error) else { return true };
+        let moved = (answer.loglik / sound.loglik - 1.0).abs();
+        assert!(moved <= answer.error_bound, "{error:e} moved it by {moved:e}: {answer:?}");
+        false
+    };
+    let stopped = Vec::from_iter((3..).zip([1e-7, 1e-6, 1e-5, 1e-3]).map(is_stopped));
+    assert!(stopped.contains(&true) && stopped.contains(&false), "{stopped:?}");
+}
