@@ -2,7 +2,7 @@
 
 import numpy as np
 import reference
-from _numerics_common import drawn, one_node, outcome, upload
+from _numerics_common import drawn, evaluate, one_node, outcome
 from verdict import verdict
 
 
@@ -11,8 +11,7 @@ def judge(smoothness):
     table = drawn(300, point)
     table.loc[0, "x"] = np.cos(np.pi / 2)
     with one_node() as cluster:
-        fit = cluster.new_fit(upload(cluster, table), covariance="anisotropic")
-        answer = cluster.evaluate(fit, point | {"ratio": 0.5, "angle": 45})
+        answer = evaluate(cluster, table, point | {"ratio": 0.5, "angle": 45}, covariance="anisotropic")
     if answer["state"] == "saved":
         placed = np.column_stack([table.x + table.y, 2 * (table.x - table.y)]) / np.sqrt(2)
         factor = reference.factor(reference.lower_covariance(placed, False, point))
