@@ -372,7 +372,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
-- [A rough anisotropic field was refused for a coordinate next to zero (open if very rough)](bug-rough-field-placed.md)
+- [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
 - [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
 - [The Jacobian of rows that do not count dragged the shift down](bug-surplus-jacobian.md)
 - [The shift's interval missed the truth in one fit of four](bug-shift-near-its-pole.md)

@@ -1,4 +1,4 @@
-"""An anisotropic field on sites of which one has a coordinate next to zero."""
+"""An anisotropic field on sites of which two all but coincide."""
 
 import numpy as np
 import reference
@@ -9,7 +9,7 @@ from verdict import verdict
 def judge(smoothness):
     point = {"variance": 1, "range": 0.1, "smoothness": smoothness, "nugget": 0.01}
     table = drawn(300, point)
-    table.loc[0, "x"] = np.cos(np.pi / 2)
+    table.loc[:1, ["x", "y"]] = [[0, 0], [1e-30, 0]]
     with one_node() as cluster:
         answer = evaluate(cluster, table, point | {"ratio": 0.5, "angle": 45}, covariance="anisotropic")
     if answer["state"] == "saved":

@@ -1,4 +1,4 @@
-"""An anisotropic field with a smoothness of 0.1 is refused as `inaccurate` if one coordinate is 6e-17.
+"""An anisotropic field with a smoothness of 0.1 is refused as `inaccurate` if two sites are 1e-30 apart.
 
 The matrix is well conditioned. A right program answers.
 """
