@@ -388,6 +388,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
 - [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
+- [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
+- [The filter refused panels that another method answers](bug-filter-without-fallback.md)
+- [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
+- [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
 - [The Jacobian of rows that do not count dragged the shift down](bug-surplus-jacobian.md)
 - [The shift's interval missed the truth in one fit of four](bug-shift-near-its-pole.md)
 - [A network's fit converged below its peak, and went by the order of the rows](bug-panel-plateaus.md)
@@ -401,3 +406,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
+- [No test noticed a missing term of the bound](bug-untested-terms.md)
