@@ -323,3 +323,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
 - [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
+- [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
+- [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)
+- [`plan` accepted what the cluster refused](bug-many-threads.md)
+- [Leaving out rows with effects held a worker for a minute](bug-long-batch-left-out.md)

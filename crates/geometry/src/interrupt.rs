@@ -29,17 +29,19 @@ pub fn interruptible<T>(stop: Arc<AtomicBool>, work: impl FnOnce() -> T) -> Opti
     }
 }
 
-/// Makes `work` as interruptible on another thread as it is on this one.
+/// Makes `work` as interruptible and as [watched](tile::watch) on another thread as it is on this one.
 pub(crate) fn inherited<T, F: FnOnce() -> T>(work: F) -> impl FnOnce() -> T {
-    let stop = STOP.with_borrow(Clone::clone);
+    let (stop, watch) = (STOP.with_borrow(Clone::clone), tile::watch::current());
     move || {
         STOP.set(stop);
-        work()
+        tile::watch::under(watch, work)
     }
 }
 
-/// A place where [`interruptible`] work may end. Call it at least a few times a second, with nothing half changed.
+/// A place where [`interruptible`] work may end, and so may work that has [outgrown its memory](tile::watch).
+/// Call it at least a few times a second, with nothing half changed.
 pub fn checkpoint() {
+    tile::watch::glance();
     if STOP.with_borrow(|stop| stop.as_ref().is_some_and(|stop| stop.load(Ordering::Relaxed))) {
         resume_unwind(Box::new(Interrupted));
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use tile::Original;
+use tile::watch::{self, Watch};
 
 use super::failure::Failure;
 use super::workspaces::{WORKSPACE_BYTES, Workspaces};
@@ -197,6 +198,8 @@ impl Allowance {
     /// Runs a task, which is stopped if the node reaches its ceiling while the task keeps more. Then all of the attempt is.
     pub fn watching<T>(self: &Arc<Self>, task: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
         WATCHED.set(Some(self.clone()));
+        let watched = || watch::unless_outgrown(|| watch::under(Some(self.clone()), task));
+        let task = || watched().unwrap_or_else(|| Err(*self.stopped.get_or_init(|| Failure::Memory)));
         let outcome = catch_unwind(AssertUnwindSafe(|| self.check().and_then(|()| task())));
         WATCHED.set(None);
         self.kept.fetch_add(UNNOTED.take(), Relaxed);
@@ -242,6 +245,17 @@ impl Allowance {
     }
 }
 
+/// For what a task takes without noting it. The cache is left alone, since the task may be in the middle of using it.
+impl Watch for Allowance {
+    fn allows(&self, bytes: u64) -> bool {
+        let Ceiling { bytes: ceiling, least_blamed, .. } = self.pool.ceiling;
+        let failure = (self.admitted.max(self.held() + bytes) >= least_blamed
+            && self.pool.is_above(ceiling.saturating_add(self.pool.leeway()).saturating_sub(bytes)))
+        .then(|| self.blame(bytes).unwrap_or(Failure::Squeezed));
+        failure.map(|failure| self.stopped.get_or_init(|| failure)).is_none()
+    }
+}
+
 impl Drop for Allowance {
     fn drop(&mut self) {
         self.pool.used.fetch_sub(*self.used.get_mut(), Relaxed);
@@ -273,6 +287,8 @@ pub fn note_kept(bytes: usize) {
 pub fn note_scratch(bytes: usize) {
     if let Some(allowance) = WATCHED.with_borrow(Clone::clone) {
         allowance.check_for(bytes as u64).unwrap_or_else(|failure| resume_unwind(Box::new(failure)));
+    } else {
+        watch::expect(bytes);
     }
 }
 

@@ -22,7 +22,13 @@ pub fn products(ground: &Ground, wanted: &Wanted, x: &Rows) -> Result<Parcel, Fa
     let [first, second] = [0, 1].map(|nth| {
         wanted.products(
             x,
-            far_fields.as_ref().map(|it| it[nth].product(covariance, TOLERANCES[nth] / size, x.width())),
+            far_fields.as_ref().map(|it| {
+                it[nth].product(
+                    covariance,
+                    TOLERANCES[nth] / size,
+                    wanted.columns_at_once(x.count(), x.width()),
+                )
+            }),
         )
     });
     let (((products, errors), (again, _)), field) = ((first?, second?), &wanted.layout.field);

@@ -523,10 +523,13 @@ impl Task<'_> {
         ground.add_fills(1.0, &filled.fills(ground, &fills, self.vectors()), &mut values);
         let mut parcels = windows.deal(ground, &{ values });
         parcels.extend(gaps.deal_gaps(&ground.at_gaps(&weights)));
-        let product = wanted
-            .new
-            .as_ref()
-            .map(|it| ground.product_on(&it.far_field, InSpace::Correlation, self.columns()));
+        let product = wanted.new.as_ref().map(|it| {
+            ground.product_on(
+                &it.far_field,
+                InSpace::Correlation,
+                wanted.columns_at_once(weights.count(), weights.width()),
+            )
+        });
         let products = wanted.products(&weights, product)?.0;
         let of_region =
             |region| wanted.of_region(region).flat_map(|target| &products[target]).copied().collect();

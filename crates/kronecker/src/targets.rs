@@ -21,6 +21,8 @@ use crate::product::{FarField, Product};
 
 /// The targets that are nearest to a block of at most so many stations share its window.
 const BLOCK: usize = 128;
+/// The far field may always take so many columns at once, and so many numbers.
+const AT_ONCE: (usize, usize) = (16, 1 << 21);
 
 /// Targets are numbered by their places in their panel's order.
 pub struct Wanted {
@@ -143,21 +145,41 @@ impl Wanted {
         Some(sites.select(&chosen))
     }
 
-    /// Each target's products with a batch `x`. New sites need a `product` on their far field, whose errors it gives too.
+    /// How many of a batch's `columns` go through the far field at once. Each has a row for every new site too.
+    pub fn columns_at_once(&self, stations: usize, columns: usize) -> usize {
+        let numbers = (2 * stations * columns).max(AT_ONCE.1);
+        (numbers / (stations + self.panel.stations.len())).max(AT_ONCE.0).min(columns)
+    }
+
+    /// Each target's products with a batch `x`. New sites need a `product` on their far field, for the
+    /// [columns that go at once](Self::columns_at_once). Of its errors this gives the norms, and what each column was moved by.
     pub fn products(&self, x: &Rows, product: Option<Product>) -> Result<(Rows, Errors), Failure> {
-        let multiply = |product: Product| {
-            let mut all = Rows::zeros(x.count() + self.panel.stations.len(), x.width());
-            all.part_mut(0..x.count()).copy_from_slice(x.entries());
-            product.times(&all)
-        };
-        let (fields, errors) = product.map(multiply).transpose()?.unzip();
         let Layout { field, own, visits, places, .. } = &*self.layout;
-        let entry = |target: usize, vector: usize| {
-            let (visit, station) = (visits[target] as usize, self.panel.station_of[target] as usize);
-            let along = |weights: &[f64], row: &[f64]| dot(weights, &row[vector * weights.len()..]);
-            fields.as_ref().map_or(0.0, |all| along(&field[visit], &all[x.count() + station]))
-                + places[station].map_or(0.0, |place| along(&own[visit], &x[place as usize]))
-        };
-        Ok((Rows::from_fn(self.count(), x.width() / field.width(), entry), errors.unwrap_or_default()))
+        let (modes, mut errors) = (field.width(), Errors::default());
+        let place_of = |target: usize| (visits[target] as usize, self.panel.station_of[target] as usize);
+        let mut all = Rows::from_fn(self.count(), x.width() / modes, |target, vector| {
+            let (visit, station) = place_of(target);
+            places[station].map_or(0.0, |place| dot(&own[visit], &x[place as usize][vector * modes..]))
+        });
+        let Some(product) = product else { return Ok((all, errors)) };
+        let at_once = self.columns_at_once(x.count(), x.width());
+        for first in (0..x.width()).step_by(at_once) {
+            let end = x.width().min(first + at_once);
+            let mut some = Rows::zeros(x.count() + self.panel.stations.len(), end - first);
+            (0..x.count()).for_each(|row| some[row].copy_from_slice(&x[row][first..end]));
+            let (fields, of_these) = product.times(&some)?;
+            errors.norms = errors.norms.max(of_these.norms);
+            errors.moved.extend(of_these.moved.iter().take(end - first));
+            for (target, vector) in itertools::iproduct!(0..self.count(), first / modes..end.div_ceil(modes))
+            {
+                let ((visit, station), start) = (place_of(target), vector * modes);
+                let (from, to) = (first.max(start), end.min(start + modes));
+                all[target][vector] += dot(
+                    &field[visit][from - start..to - start],
+                    &fields[x.count() + station][from - first..],
+                );
+            }
+        }
+        Ok((all, errors))
     }
 }

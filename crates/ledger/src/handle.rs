@@ -226,6 +226,23 @@ impl Ledger {
         expect!(self.order(caller, key, Order::DeleteDataset(id)).await, Dataset)
     }
 
+    /// The dataset of a run or a drive, with all its parts listed.
+    pub async fn with_parts(&self, dataset: Dataset) -> Result<Dataset, Error> {
+        let Some(count) = dataset.unlisted_parts else { return Ok(dataset) };
+        let parts = expect!(self.read(Query::Parts(dataset.id, 0..count)).await, Datasets)?;
+        Ok(Dataset { parts, unlisted_parts: None, ..dataset })
+    }
+
+    /// One of its [files](Dataset::files).
+    pub async fn file_of(&self, dataset: &Dataset, nth: usize) -> Result<Dataset, Error> {
+        match dataset.unlisted_parts {
+            None => Ok(dataset.files()[nth].clone()),
+            Some(_) => {
+                Ok(expect!(self.read(Query::Parts(dataset.id, nth..nth + 1)).await, Datasets)?.remove(0))
+            }
+        }
+    }
+
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
         // A folder that has not been read may hold a longer log than a recovery kept, and that log's files.

@@ -72,7 +72,8 @@ impl Anchors {
         let (file, from) = (self.datasets.publish(file).await, self.endpoint.me().address);
         let own = self.keep(checksum, &file).then_some(from);
         // The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
-        let first = &run.dataset.files()[0];
+        let first = timeout(TIMEOUT, ledger.file_of(&run.dataset, 0)).await.ok().and_then(Result::ok);
+        let first = first.as_ref().unwrap_or(&run.dataset);
         let targets = timeout(TIMEOUT, ledger.upload_targets(first.hash)).await;
         let targets = targets.ok().and_then(Result::ok).map(|(targets, _)| targets).unwrap_or_default();
         let team = targets.iter().take(ledger::COPIES);

@@ -118,7 +118,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         let (earlier, seq) = saved_start(node, drive).await?;
         // The dataset's sources change as nodes come and go.
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
-        let dataset = latest.ok_or(ledger::Error::Superseded)?.dataset;
+        let dataset = node.ledger.with_parts(latest.ok_or(ledger::Error::Superseded)?.dataset).await?;
         let (options, crew) = (spec.clone(), Arc::new(Crew::new(node, owner)));
         let (demand, helpers) = (demand(node, drive, spec).filter(|_| earlier.is_none()), crew.clone());
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {

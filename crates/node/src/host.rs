@@ -19,6 +19,11 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// How many files and sockets the process may have open.
+pub fn open_files() -> u64 {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
 /// The default `--memory`. An eighth is left for the system.
 pub fn usable_memory() -> u64 {
     memory() / 8 * 7
@@ -77,8 +82,10 @@ fn memory() -> u64 {
 /// Above `memory.high` the kernel throttles a process so hard that its heartbeats stop, so that is a limit too.
 fn limit_files(groups: &str) -> impl Iterator<Item = String> {
     let hierarchies = groups.lines().filter_map(|line| match line.split_once(':')?.1.split_once(':')? {
-        ("", group) => Some(("/sys/fs/cgroup", group, &["memory.max", "memory.high"][..])),
-        ("memory", group) => Some(("/sys/fs/cgroup/memory", group, &["memory.limit_in_bytes"][..])),
+        ("", group) => Some(("/sys/fs/cgroup".to_owned(), group, &["memory.max", "memory.high"][..])),
+        (names, group) if names.split(',').any(|name| name == "memory") => {
+            Some((format!("/sys/fs/cgroup/{names}"), group, &["memory.limit_in_bytes"][..]))
+        }
         _ => None,
     });
     hierarchies.flat_map(|(mount, group, files)| {
@@ -97,6 +104,12 @@ pub fn peak_rss() -> u64 {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_limit_is_found_where_memory_is_mounted_with_another_controller() {
+        let first = super::limit_files("3:cpu,memory:/job\n").next();
+        assert_eq!(first.as_deref(), Some("/sys/fs/cgroup/cpu,memory/job/memory.limit_in_bytes"));
+    }
+
     #[test]
     fn limits_are_sought_in_every_ancestor() {
         let files: Vec<_> = super::limit_files("3:cpu:/other\n0::/slurm/job\n").collect();

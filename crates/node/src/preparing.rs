@@ -13,7 +13,8 @@ use futures_util::FutureExt;
 use ledger::Run;
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
 
-use super::datasets::{Allotment, Subscription, View};
+use super::datasets::{Allotment, Rows, Subscription, View};
+use super::memory::Reservation;
 use super::prepared::{Holdings, Prepared, Stopwatch};
 use super::{Node, batches, maps};
 
@@ -25,17 +26,31 @@ pub async fn prepare(
     (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
 ) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
     let method = attempt.method();
-    let (mut attempt, has_grown) =
-        batches::after_awaiting((&node.ledger, node.machine), run, attempt).await?;
+    let (attempt, has_grown) = batches::after_awaiting((&node.ledger, node.machine), run, attempt).await?;
     if has_grown || attempt.method() != method {
         return Ok(Err(Verdict::Again(attempt).into()));
     }
+    let run = &Run { dataset: Box::pin(node.ledger.with_parts(run.dataset.clone())).await?, ..run.clone() };
     let (file, subscription) = match attempt.suits_stored_form(run.dataset.n) {
         true => (None, Some(node.datasets.subscribe(run, &attempt))),
         false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
     };
     let reservation = node.account.reserve_for_run(&run.analyst, run.memory);
     let reservation = Arc::new(node.datasets.unless_crowded_out(reservation).await?);
+    let (first, data) = (attempt.clone(), (file, subscription));
+    match prepare_within(node, (run, reservation.clone()), attempt, data, (stopwatch, stop)).await {
+        Err(_) if reservation.was_outgrown() => Ok(Err(first.outgrown().into())),
+        outcome => outcome,
+    }
+}
+
+async fn prepare_within(
+    node: &Node,
+    (run, reservation): (&Run, Arc<Reservation>),
+    mut attempt: Attempt,
+    (file, subscription): (Option<Arc<Rows>>, Option<Subscription>),
+    (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
+) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
     // Every member of the gang does all of this work, so each has the whole quota for it.
     let mut allotment = Allotment {
         owner: &run.analyst,

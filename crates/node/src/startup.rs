@@ -93,6 +93,10 @@ pub async fn start(
     if options.memory > Some(memory) {
         tracing::warn!(memory, "--memory is more than the machine or the cgroup has; taking the default");
     }
+    let (asked, threads) = (threads, budget.workers(threads));
+    if threads < asked {
+        tracing::warn!(asked, threads, "--memory is too small for so many workers; taking fewer");
+    }
     let capacity = budget.for_runs(threads);
     let profile = Profile {
         url,

@@ -12,6 +12,7 @@ use kalman::Sample;
 use kronecker::Draft;
 use queries::Rough;
 use tile::dot;
+use tile::watch::unless_outgrown;
 use tokio_util::sync::CancellationToken;
 
 use super::scoring::{Climb, Next, longest};
@@ -26,6 +27,8 @@ const CLIMB: (f64, usize) = (0.02, 40);
 /// Each draft's defect for a row, and its probes; and when a climb on it ends.
 const DRAFTS: [((f64, usize), (f64, usize)); 3] =
     [((2e-3, 2), (10.0, 12)), ((1e-4, 8), (0.5, 4)), ((1e-5, 32), (0.1, 2))];
+/// A draft is cut down to no less than this fraction of its rows.
+const LEAST_DRAFT: usize = 8;
 /// A draft's windows change from point to point. That moves its log-likelihood by up to this share of its defect.
 const JITTER: f64 = 0.03;
 /// The gradient changes about evenly along a step of up to this length.
@@ -66,24 +69,13 @@ impl Search {
         let ground = Ground { design: design.into(), space, stop };
         let (mut peaks, rows) = (self.peaks_of_samples(&marked, &ground), dataset.len());
         let restricted = self.options.mean.as_ref().is_some_and(|mean| mean.reml);
-        let draft = Draft::new(&space.guess, (&{ dataset }, marked), Draft::MOST_ROWS, restricted);
-        for (draft, ((defect, probes), end)) in itertools::iproduct!(&draft, DRAFTS) {
-            let effort = (defect * draft.rows() as f64, probes);
-            let (weight, starts) =
-                (rows as f64 / draft.rows() as f64, peaks.iter().map(|it| it.model).collect());
-            let found = ground.peaks(
-                &|point| draft.likelihood(point, effort, threads),
-                (weight, end),
-                JITTER * defect * rows as f64,
-                starts,
-            );
-            if !found.is_empty() {
-                peaks = found.iter().filter_map(a_step_beyond).collect();
-            }
-            // Patches are too far from the whole for a finer draft to help.
-            if found.is_empty() || weight > 1.0 {
-                break;
-            }
+        // A draft that the node cannot hold is tried on fewer threads, and then on fewer stations. The fit can do without one.
+        let (mut most_rows, mut threads) = (Draft::MOST_ROWS, threads);
+        while most_rows >= rows.min(Draft::MOST_ROWS) / LEAST_DRAFT
+            && let Some(draft) = Draft::new(&space.guess, (&dataset, marked.clone()), most_rows, restricted)
+            && unless_outgrown(|| ground.climb_on(&draft, (rows, threads), &mut peaks)).is_none()
+        {
+            (most_rows, threads) = if threads > 1 { (most_rows, 1) } else { (most_rows.min(rows) / 2, 1) };
         }
         let model = peaks.first().map_or(space.nearest(&space.guess), |it| {
             it.model.scaled(self.factor_for(it.loglik, Some(super::VOUCHING[0])))
@@ -148,6 +140,28 @@ fn a_step_beyond(climb: &Climb) -> Option<Value> {
 }
 
 impl Ground<'_> {
+    /// Moves the `peaks` to those of a `draft` of so many `rows`.
+    fn climb_on(&self, draft: &Draft, (rows, threads): (usize, usize), peaks: &mut Vec<Value>) {
+        for ((defect, probes), end) in DRAFTS {
+            let effort = (defect * draft.rows() as f64, probes);
+            let (weight, starts) =
+                (rows as f64 / draft.rows() as f64, peaks.iter().map(|it| it.model).collect());
+            let found = self.peaks(
+                &|point| draft.likelihood(point, effort, threads),
+                (weight, end),
+                JITTER * defect * rows as f64,
+                starts,
+            );
+            if !found.is_empty() {
+                *peaks = found.iter().filter_map(a_step_beyond).collect();
+            }
+            // Patches are too far from the whole for a finer draft to help.
+            if found.is_empty() || weight > 1.0 {
+                break;
+            }
+        }
+    }
+
     /// Those that are worth following up, the highest first. Each row of the sample stands for `weight` rows, and its values may be off by the `jitter`.
     fn peaks(
         &self,

@@ -212,6 +212,16 @@ pub enum Error {
          or make room on those disks"
     )]
     DisksFull,
+    /// The record takes as much of the voters' memory as it may.
+    #[error(
+        "the cluster's record of fits and datasets is nearly the {} MiB that its smallest voter has memory for, so it takes no \
+         new ones from you; delete fits or datasets, or ask an operator to give the voters more --memory",
+        most_bytes >> 20
+    )]
+    RecordFull {
+        /// The limit.
+        most_bytes: u64,
+    },
 }
 
 /// What was not found.
@@ -251,7 +261,7 @@ impl Error {
                 "unavailable"
             }
             Self::BrokenSeal | Self::TooManyUploads { .. } | Self::UpgradeAwaited => "unavailable",
-            Self::FirstVotersAwaited(_) | Self::TooFewLogs => "unavailable",
+            Self::FirstVotersAwaited(_) | Self::TooFewLogs | Self::RecordFull { .. } => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::Forbidden => "forbidden",

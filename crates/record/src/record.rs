@@ -291,10 +291,13 @@ pub struct Dataset {
     /// If it has any, it has no sources itself.
     #[serde(default)]
     pub parts: Vec<Self>,
+    /// How many parts it has, if they are left out of `parts` and must be asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unlisted_parts: Option<usize>,
 }
 
 impl Dataset {
-    /// Its parts in order, or else itself.
+    /// Its parts in order, or else itself. They must be [listed](Self::unlisted_parts).
     pub fn files(&self) -> &[Self] {
         if self.parts.is_empty() { std::slice::from_ref(self) } else { &self.parts }
     }

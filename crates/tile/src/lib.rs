@@ -35,6 +35,7 @@ mod slab;
 #[cfg(test)]
 mod tests;
 mod twofold;
+pub mod watch;
 mod wire;
 
 pub use accumulator::Accumulator;

@@ -17,9 +17,9 @@ pub struct Rows {
 }
 
 impl Rows {
-    /// All zeros.
+    /// All zeros. A large one asks the thread's [watch](crate::watch).
     pub fn zeros(rows: usize, width: usize) -> Self {
-        Self { width, entries: vec![0.0; rows * width] }
+        Self { width, entries: crate::watch::zeros(rows * width) }
     }
 
     /// Its entries are asked for row by row.

@@ -1,6 +1,7 @@
 """What a node takes of its machine, together with the processes that it has started."""
 
 import contextlib
+import os
 import threading
 from pathlib import Path
 
@@ -51,3 +52,8 @@ class Watch:
     def __exit__(self, *_):
         self.stop.set()
         self.thread.join()
+
+
+def cpu_seconds(cluster, node=0):
+    fields = Path(f"/proc/{cluster.nodes[node]['pid']}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

@@ -77,10 +77,9 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
         );
         let downloaded = client.download(&path, &arriving).await;
         downloaded.map_err(|error| Error::new(error.code, format!("dataset {id}: {}", error.message)))?;
-        let file =
-            fs::File::open(&arriving).and_then(|file| Verified::open(file, *hash)).map_err(|error| {
-                Error::new(Code::Unavailable, format!("dataset {id} arrived damaged ({error}); try again"))
-            })?;
+        let file = Verified::open(&arriving, *hash).map_err(|error| {
+            Error::new(Code::Unavailable, format!("dataset {id} arrived damaged ({error}); try again"))
+        })?;
         let saved = fs::remove_file(&arriving).and_then(|()| disk.save(&file));
         saved.map_err(cannot(format!("write dataset {id}")))?;
     }

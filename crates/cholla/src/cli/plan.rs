@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use api::{Error, Method, Precision};
+use api::{Error, Method, NewEvaluation, Precision};
 use indicatif::HumanBytes;
-use likelihood::{Attempt, Difficulty, Forecast, Machine, Mode, Problem, Request};
+use likelihood::{Attempt, Difficulty, Forecast, Machine, Problem};
 use node::memory::sizes;
 use node::{Budget, parse_size, records};
 use serde::Serialize;
@@ -93,15 +93,15 @@ struct Plan {
 pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let (sites, [first, attempt], difficulty) = attempts(options)?;
     let (flops, network) = (f64::from(options.gflops) * 1e9, options.network_rate as f64);
-    let machine = Machine { threads: options.threads.into(), flops, network };
+    let budget = Budget::new(options.memory, None).map_err(invalid)?;
+    let machine = Machine { threads: budget.workers(options.threads.into()), flops, network };
     let forecast = Forecast::new(sites, &attempt, machine).at(difficulty);
     let (demand, most) = (records::demand(&attempt, sites, &forecast), usize::from(options.nodes));
     let [spread, on_each] = sizes::inputs(sites, &attempt);
     let inputs = |nodes: usize| spread / nodes as u64 + on_each;
     let memory = |nodes: usize| ledger::footprint(&demand, nodes);
-    let budget = Budget::new(options.memory, None).map_err(invalid)?;
     let budget = if most == 1 { budget.alone() } else { budget };
-    let capacity = budget.for_runs(options.threads.into());
+    let capacity = budget.for_runs(machine.threads);
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
     let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);
     // The cluster accepts it by its size alone, and finds out how hard it is by trying.
@@ -150,7 +150,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
 
 /// The number of sites, the first attempt and the one that is likely to answer, and how hard that is.
 fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Error> {
-    let SavedFit { model, columns, terms, .. } = match &options.fit {
+    let SavedFit { model, columns, terms, mean } = match &options.fit {
         Some(path) => SavedFit::read(path)?,
         None => SavedFit {
             model: options.parameters.or(covariance::simulate::Case::Medium.model())?,
@@ -160,16 +160,22 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
         },
     };
     let read = |path| Data::read(path, &options.columns.or(columns), &terms, &model);
-    let dataset = options.data.as_deref().map(read).transpose()?.map(|data| data.dataset);
-    let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
-    let precision = Mode::from(options.precision);
-    let gradient: Vec<_> = (0..model.names().count()).filter(|_| options.gradient).collect();
-    let repeats = dataset.as_ref().map_or(0, |it| sites.saturating_sub(it.sites().estimate_distinct()));
-    let by = |method| {
-        let request = Request { precision, method, gradient: gradient.clone(), ..Request::at(model) };
-        Attempt::first_on(request, geometry::Census { rows: sites, repeats, checks_labels: true })
+    let data = options.data.as_deref().map(read).transpose()?;
+    let marks = data.as_ref().map(|data| data.marks.clone()).unwrap_or_default();
+    let request = NewEvaluation {
+        effects: data.as_ref().and_then(Data::effects),
+        gradient: options.gradient.then_some(api::GradientBy::All(true)),
+        ..NewEvaluation::new(&model, marks, mean, options.precision)
     };
-    let first = by(options.method.map(Into::into));
+    let dataset = data.map(|data| data.dataset);
+    let sites = dataset.as_ref().map_or(options.sites.unwrap_or(1) as usize, |dataset| dataset.len());
+    let repeats = dataset.as_ref().map_or(0, |it| sites.saturating_sub(it.sites().estimate_distinct()));
+    let census = geometry::Census { rows: sites, repeats, checks_labels: true };
+    let by = |method| {
+        records::first_attempt(&NewEvaluation { method, ..request.clone() }, None, census, None)
+            .map(|it| it.0)
+    };
+    let first = by(options.method)?;
     if !options.parameters.any() && (options.fit.is_none() || dataset.is_none()) {
         return Ok((sites, [first.clone(), first], Difficulty::USUAL));
     }
@@ -183,6 +189,6 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
     let first = counted(first)?;
     Ok(match first.difficulty(&problem).map_err(invalid)? {
         Some(difficulty) => (sites, [first.clone(), first], difficulty),
-        None => (sites, [first, counted(by(Some(likelihood::Method::Cholesky)))?], Difficulty::USUAL),
+        None => (sites, [first, counted(by(Some(Method::Cholesky))?)?], Difficulty::USUAL),
     })
 }

@@ -68,6 +68,8 @@ pub struct Record {
     applied: RwLock<Applied>,
     bells: [Notify; BELLS],
     bulk: AtomicU64,
+    /// Its encoded bytes when they were last measured, and the bulk by then.
+    measured: Mutex<(u64, u64)>,
     /// The record's time, and when this node took it in, for the command that came soonest after it was stamped.
     clock: Mutex<(Stamp, Instant)>,
     /// Rung after every command, for the one task that does admission.
@@ -111,6 +113,19 @@ impl Record {
         self.bulk.load(Ordering::Relaxed)
     }
 
+    /// Brings [`bytes`](Self::bytes) up to date. It blocks.
+    pub fn measure(&self) {
+        let bulk = self.bulk();
+        let bytes = self.copy().state.encoded_bytes();
+        *self.measured.lock() = (bytes, bulk);
+    }
+
+    /// About what it takes when it is encoded.
+    pub fn bytes(&self) -> u64 {
+        let (bytes, bulk) = *self.measured.lock();
+        bytes + (self.bulk() - bulk)
+    }
+
     /// Completes when the topic may have changed since this call. Call it before looking.
     pub fn on(&self, topic: Topic) -> Notified<'_> {
         self.bell(topic).notified()
@@ -136,6 +151,7 @@ impl Machine {
         let record = Record {
             applied,
             bulk: 0.into(),
+            measured: Mutex::default(),
             clock,
             bells: std::array::from_fn(|_| Notify::new()),
             changed: Notify::new(),

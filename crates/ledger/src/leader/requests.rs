@@ -77,6 +77,9 @@ impl Office {
         if command.brings_work() && self.are_disks_full() {
             return Some(Err(Error::DisksFull));
         }
+        if let Err(full) = self.voter.record.state().check_room_for(&command, self.voter.record.bytes()) {
+            return Some(Err(full));
+        }
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (

@@ -2,7 +2,7 @@
 //! thousand times the usual size.
 
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::Config;
 use crate::voter::Voter;
@@ -24,6 +24,18 @@ pub async fn keep_compacting(config: &Config, voter: &Voter) -> Option<()> {
         }
         if let Some(upto) = previous.replace(index) {
             voter.raft.trigger().purge_log(upto).await.ok()?;
+        }
+    }
+}
+
+/// Measures the record whenever it has changed, in about a twentieth of one core's time at most.
+pub async fn keep_measuring(config: &Config, voter: &Voter) -> Option<()> {
+    loop {
+        let (record, last, began) = (voter.record.clone(), voter.record.last(), Instant::now());
+        tokio::task::spawn_blocking(move || record.measure()).await.ok()?;
+        sleep((19 * began.elapsed()).clamp(config.tick(), 20 * config.tick())).await;
+        while voter.record.last() == last {
+            sleep(config.tick()).await;
         }
     }
 }

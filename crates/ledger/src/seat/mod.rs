@@ -221,6 +221,7 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     tokio::select! {
         () = leader::lead_when_elected(context, &voter) => {}
         _ = compaction::keep_compacting(&context.config, &voter) => {}
+        _ = compaction::keep_measuring(&context.config, &voter) => {}
         _ = succession::keep_watching(context, &voter) => {}
     }
     Err(io::Error::other("Raft has stopped"))

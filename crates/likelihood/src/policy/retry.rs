@@ -344,6 +344,14 @@ impl Attempt {
         }
     }
 
+    /// Its preparation took more memory than a node had for it.
+    pub fn outgrown(self) -> Verdict {
+        match self.memory_factor {
+            factor if factor > MOST_MEMORY_FACTOR => Verdict::Refused(Refusal::OutOfMemory),
+            factor => Verdict::Again(Self { memory_factor: 2.0 * factor, ..self.after(Reason::Memory) }),
+        }
+    }
+
     fn after(mut self, reason: Reason) -> Self {
         self.request.predict.take_if(|_| self.request.places != Places::Listed);
         self.retries.push(Retry { method: self.method, reason });

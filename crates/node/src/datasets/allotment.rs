@@ -39,7 +39,7 @@ pub struct Allotment<'a> {
 }
 
 impl Allotment<'_> {
-    /// Runs `work` in one of its owner's `turns`, and stops it when the time is up. The reservation lasts until the work
+    /// Runs `work` in one of its owner's `turns`, and stops it when the time or the node's memory is up. The reservation lasts until the work
     /// has really ended.
     pub(super) async fn spend<T: Send + 'static>(
         &mut self,
@@ -48,11 +48,8 @@ impl Allotment<'_> {
     ) -> Result<T, api::Error> {
         let Self { owner, what, most_seconds, .. } = *self;
         let meter = Meter::default();
-        let (reservation, own) = (self.reservation.clone(), meter.clone());
-        let reserved = move || {
-            let _reservation = reservation;
-            own.count(work)
-        };
+        let (reservation, own, name) = (self.reservation.clone(), meter.clone(), what.to_owned());
+        let reserved = move || reservation.hold_to(&name, || own.count(work));
         let limit = most_seconds.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
         let mut working = pin!(turns.take(owner, 1).await.hold_during(reserved));
         while limit.is_none_or(|limit| self.spent < limit) {
@@ -60,7 +57,7 @@ impl Allotment<'_> {
             let lap = timeout(LAP, &mut working).await;
             self.spent += started.elapsed().min(LAP).min(meter.read().saturating_sub(before));
             if let Ok(outcome) = lap {
-                return Ok(outcome);
+                return outcome;
             }
         }
         Err(overrun(what, most_seconds.unwrap_or_default()))

@@ -17,10 +17,11 @@ use super::stored::Stored;
 use super::view::View;
 use crate::memory;
 
-/// Each keeps a file open.
 const MOST_IDLE: usize = 64;
 /// What an entry takes beside its problem, such as a short file.
 const ENTRY_BYTES: u64 = 256 << 10;
+/// The handle on one of its files.
+const FILE_BYTES: u64 = 1 << 10;
 
 pub struct Cache {
     /// Most recently used first.
@@ -197,7 +198,8 @@ impl Drop for Lease {
         if entry.leases > 0 {
             return;
         }
-        entry.bytes = ENTRY_BYTES + entry.problem.heap_bytes() as u64;
+        let files = if let Origin::Parsed(rows) = &entry.origin { rows.files().count() as u64 } else { 0 };
+        entry.bytes = ENTRY_BYTES + FILE_BYTES * files + entry.problem.heap_bytes() as u64;
         if !entry.may_idle() || entry.problem.is_damaged() {
             entries.remove(place);
         }

@@ -1,25 +1,22 @@
-//! The bytes of a dataset's file, wherever they are. A small file is kept in memory, and a large one on disk.
+//! The bytes of a dataset's file, wherever they are. A few small files are kept in memory, and the rest on disk.
 //! Every call here blocks.
 
 use std::fmt;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ledger::Digest;
 use parking_lot::{Mutex, RwLock};
-use rustix::fs::{AtFlags, CWD};
 
 use super::ailments::Ailments;
+use super::backing::{Backing, Short};
 use super::room::check_room;
 use crate::memory::{Account, Reservation};
 
-/// A longer file goes to disk, unless the disk is full.
-const MOST_IN_MEMORY: usize = 128 << 10;
 /// The owner of the memory that files take for want of a disk.
 pub(super) const FILES: &str = "";
 /// What a reader has in hand.
@@ -32,10 +29,11 @@ pub struct Content(Arc<RwLock<Parts>>);
 /// The first `on_disk` bytes of `file`, and then `in_memory`.
 #[derive(Default)]
 struct Parts {
-    file: Option<File>,
+    file: Option<Backing>,
     on_disk: u64,
     in_memory: Vec<u8>,
-    /// For `in_memory`, if a full disk has made that long.
+    short: Short,
+    /// For `in_memory`, if that is there only because the disk is full.
     reservation: Option<Reservation>,
     /// A reading has failed, or has found another hash.
     damaged: AtomicBool,
@@ -50,7 +48,7 @@ struct Parts {
 pub struct Draft {
     content: Content,
     hasher: blake3::Hasher,
-    /// Where a nameless file is made if one is needed. The system erases it when it is closed, even by a crash.
+    /// Where a temporary file is made if one is needed.
     folder: PathBuf,
     /// Asked for memory if the disk is full.
     account: Option<Arc<Account>>,
@@ -69,7 +67,7 @@ impl Content {
         parts.on_disk + parts.in_memory.len() as u64
     }
 
-    /// Whether it has had to stay in memory, although it is long.
+    /// Whether it has had to stay in memory for want of a disk.
     pub fn holds_a_reservation(&self) -> bool {
         self.0.read().reservation.is_some()
     }
@@ -87,7 +85,7 @@ impl Content {
             return Ok(rest[..rest.len().min(most)].to_vec());
         };
         let mut chunk = vec![0; (parts.on_disk - offset).min(most as u64) as usize];
-        parts.ailments.watch(|| file.read_exact_at(&mut chunk, offset)).map(|()| chunk)
+        parts.ailments.watch(|| file.with(|file| file.read_exact_at(&mut chunk, offset))).map(|()| chunk)
     }
 }
 
@@ -109,19 +107,17 @@ impl Draft {
         self.hasher.update(bytes);
         let parts = &mut *self.content.0.write();
         parts.in_memory.extend_from_slice(bytes);
-        if parts.on_disk == 0 && parts.in_memory.len() <= MOST_IN_MEMORY {
+        if parts.on_disk == 0 && parts.short.grows_to(parts.in_memory.len() as u64) {
             return Ok(());
         }
         let ailments = parts.ailments.clone();
         let flush = || -> io::Result<()> {
             let file = match &mut parts.file {
                 Some(file) => file,
-                none => none.insert(
-                    fs::create_dir_all(&self.folder).and_then(|()| tempfile::tempfile_in(&self.folder))?,
-                ),
+                none => none.insert(Backing::temporary(&self.folder)?),
             };
             check_room(&self.folder, parts.in_memory.len() as u64)?;
-            file.write_all_at(&parts.in_memory, parts.on_disk)?;
+            file.with(|file| file.write_all_at(&parts.in_memory, parts.on_disk))?;
             parts.on_disk += std::mem::take(&mut parts.in_memory).len() as u64;
             Ok(())
         };
@@ -149,21 +145,22 @@ impl Draft {
 
 impl Verified {
     /// Fails with [`io::ErrorKind::InvalidData`] if the file has another hash.
-    pub fn open(file: File, hash: Digest) -> io::Result<Self> {
-        Self::open_watched(file, hash, &Ailments::default())
+    pub fn open(path: &Path, hash: Digest) -> io::Result<Self> {
+        Self::open_watched(path, hash, &Ailments::default())
     }
 
-    pub(super) fn open_watched(mut file: File, hash: Digest, ailments: &Ailments) -> io::Result<Self> {
+    pub(super) fn open_watched(path: &Path, hash: Digest, ailments: &Ailments) -> io::Result<Self> {
+        let mut file = ailments.unless_hung(|| File::open(path))?;
         let mut parts = Parts {
             on_disk: ailments.watch(|| file.metadata())?.len(),
             ailments: ailments.clone(),
             ..Parts::default()
         };
-        if parts.on_disk <= MOST_IN_MEMORY as u64 {
+        if parts.short.grows_to(parts.on_disk) {
             ailments.watch(|| file.read_to_end(&mut parts.in_memory))?;
             parts.on_disk = 0;
         } else {
-            parts.file = Some(file);
+            parts.file = Some(Backing::stored(file, path));
         }
         let opened = Self { hash, content: Content(Arc::new(RwLock::new(parts))) };
         opened.check().map(|()| opened)
@@ -174,14 +171,11 @@ impl Verified {
         io::copy(&mut self.reader(), &mut io::sink()).map(drop)
     }
 
-    /// Gives a draft's nameless file this name, if the system can. That spares the disk a second copy.
+    /// Gives a draft's file this name, if the system can. That spares the disk a second copy.
     pub fn link(&self, path: &Path) -> io::Result<File> {
         let parts = self.content.0.read();
         let file = parts.file.as_ref().filter(|_| parts.in_memory.is_empty());
-        let has_no_name_yet = |file: &&File| file.metadata().is_ok_and(|metadata| metadata.nlink() == 0);
-        let file = file.filter(has_no_name_yet).ok_or(io::ErrorKind::Unsupported)?;
-        let open = format!("/proc/self/fd/{}", file.as_raw_fd());
-        rustix::fs::linkat(CWD, open, CWD, path, AtFlags::SYMLINK_FOLLOW)?;
+        file.ok_or(io::ErrorKind::Unsupported)?.link(path)?;
         File::open(path)
     }
 
@@ -274,14 +268,16 @@ mod tests {
         let file = large(std::env::temp_dir());
         assert!(file.content.0.read().in_memory.is_empty());
         assert_eq!(io::copy(&mut file.reader(), &mut io::sink()).unwrap(), 70_000_000);
-        file.content.0.read().file.as_ref().unwrap().write_all_at(b"!", 12_345_678).unwrap();
+        file.content.0.read().file.as_ref().unwrap().with(|it| it.write_all_at(b"!", 12_345_678)).unwrap();
         assert!(io::copy(&mut file.reader(), &mut io::sink()).is_err());
     }
 
     #[test]
     fn a_wrong_byte_is_noticed_though_its_reading_stops_early_and_it_does_not_recur() {
         let file = large(std::env::temp_dir());
-        let write = |byte: &[u8]| file.content.0.read().file.as_ref().unwrap().write_all_at(byte, 5).unwrap();
+        let write = |byte: &[u8]| {
+            file.content.0.read().file.as_ref().unwrap().with(|it| it.write_all_at(byte, 5)).unwrap()
+        };
         write(b"!");
         file.reader().read_exact(&mut [0; 10]).unwrap();
         write(&[0]);

@@ -12,11 +12,11 @@ use ledger::Digest;
 use parking_lot::Mutex;
 
 use super::ailments::Ailments;
+use super::backing::UNFINISHED;
 use super::content::{Draft, Verified};
 use super::room::check_room;
 use crate::memory::Account;
 
-const UNFINISHED: &str = "part";
 /// Checking this much of a file counts as progress.
 const STEP_BYTES: u64 = 4 << 20;
 const PAGE: usize = 4096;
@@ -108,8 +108,7 @@ impl Disk {
 
     /// The whole file, if it is there and undamaged.
     pub fn read(&self, hash: &Digest) -> Option<Verified> {
-        let file = self.ailments.unless_hung(|| File::open(self.path(hash))).ok()?;
-        Verified::open_watched(file, *hash, &self.ailments).ok()
+        Verified::open_watched(&self.path(hash), *hash, &self.ailments).ok()
     }
 
     /// Begins to check a file against its hash.

@@ -130,7 +130,13 @@ impl Gang for Members {
         let _within = self.runtime.enter();
         let (me, unreadable) =
             (self.asking.endpoint.me(), |error: api::Error| Unreadable::Unavailable(error.message));
-        let listed = || self.asking.with_run(|run| run.dataset.files()[part].clone());
+        let listed = || loop {
+            let dataset = self.asking.with_run(|run| run.dataset.clone())?;
+            match wait_for(&self.runtime, self.asking.ledger.file_of(&dataset, part)) {
+                Err(error) if error.retryable() => wait_for(&self.runtime, sleep(TICK)),
+                found => return found.map_err(|error| unreadable(error.into())),
+            }
+        };
         let mut file = listed()?;
         let rows = {
             let mut parts = self.parts.lock();

@@ -2,6 +2,7 @@
 
 mod ailments;
 mod allotment;
+mod backing;
 mod cache;
 mod chores;
 mod content;
@@ -31,6 +32,7 @@ pub use disk::Disk;
 pub use files::{File, LARGEST_FILE, Named};
 pub use library::{Datasets, FOLDER};
 pub use parts::PART;
+pub(crate) use rows::Rows;
 pub use stored::Subscription;
 pub use upload::Incoming;
 pub use view::View;

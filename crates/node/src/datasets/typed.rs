@@ -1,6 +1,6 @@
 //! The [typed forms](geometry::Typing) of the files that this node holds, and how another node finds one.
 //!
-//! The node that checks an upload makes the typed form in the same pass, and the holders copy it. It is a nameless file, and
+//! The node that checks an upload makes the typed form in the same pass, and the holders copy it. It is a temporary file, and
 //! is not in the ledger: a holder that lacks it, as after a restart, makes it from the text again. It stays only
 //! while its owner's quota has room for it, but is never charged.
 
@@ -30,7 +30,7 @@ use crate::{blocking, interruptible};
 const SHORTEST: u64 = 1 << 20;
 /// A typed form may be this many times as long as its file, which is what the quota counts.
 const MOST_GROWTH: u64 = 2;
-/// Each keeps a file open. Those that were used longest ago go first.
+/// Those that were used longest ago go first.
 const MOST_FORMS: usize = 2_048;
 const PARSERS: usize = 4;
 /// How long a node that is no holder offers the typed form of an upload to those that are.
@@ -60,7 +60,7 @@ impl Question for Which {
     type Answer = Found;
 }
 
-/// Where a typed form is written. It takes neither memory nor more than its room.
+/// Where a typed form is written. It takes neither a reservation nor more than its room.
 pub struct Bounded {
     draft: Draft,
     room: u64,

@@ -45,7 +45,7 @@ use crate::Node;
 /// Answers the clients that connect to `listener`.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
     let app = App::new(node);
-    let connections = app.node.account.budget.connections as usize;
+    let connections = app.node.account.budget.connections.min(crate::host::open_files() / 2) as usize;
     let router = router()
         .layer(middleware::from_fn_with_state(app.clone(), pacing::hold_and_pace))
         .layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));

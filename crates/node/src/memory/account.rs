@@ -1,5 +1,6 @@
 //! Reservations, and the caches that make way for them.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -46,6 +47,7 @@ pub struct Reservation {
     account: Arc<Account>,
     ticket: u64,
     bytes: u64,
+    pub(super) outgrown: AtomicBool,
 }
 
 impl Account {
@@ -144,16 +146,23 @@ impl Account {
                     if resident_bytes() > wary {
                         release(true);
                     }
-                    this.evict_while(|| {
-                        resident_bytes() > high && {
-                            release(true);
-                            resident_bytes() > high
-                        }
-                    });
+                    this.gets_below(high);
                 })
                 .await;
             }
         }
+    }
+
+    /// Returns freed pages, and then empties caches, until no more than this is resident. False if more still is. It blocks.
+    pub(super) fn gets_below(&self, bytes: u64) -> bool {
+        let is_above = || {
+            resident_bytes() > bytes && {
+                release(true);
+                resident_bytes() > bytes
+            }
+        };
+        self.evict_while(is_above);
+        resident_bytes() <= bytes
     }
 
     fn request(
@@ -164,7 +173,7 @@ impl Account {
     ) -> (Reservation, oneshot::Receiver<()>) {
         let (ticket, granted) = self.book.lock().request(owner, kind, bytes);
         self.changed.notify_one();
-        (Reservation { account: self.clone(), ticket, bytes }, granted)
+        (Reservation { account: self.clone(), ticket, bytes, outgrown: false.into() }, granted)
     }
 
     fn caches(&self) -> Vec<Arc<dyn Cache>> {
@@ -199,6 +208,25 @@ impl Account {
 impl Reservation {
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub(super) fn account(&self) -> &Account {
+        &self.account
+    }
+
+    /// An empty one of the same owner, for what this one's work takes beyond it.
+    pub(super) fn supplement(&self) -> Self {
+        Self {
+            account: self.account.clone(),
+            ticket: self.account.book.lock().supplement(self.ticket),
+            bytes: 0,
+            outgrown: false.into(),
+        }
+    }
+
+    /// Has the account count so many `bytes` for it, without waiting. They are in use already.
+    pub(super) fn seize(&self, bytes: u64) {
+        self.account.book.lock().resize(self.ticket, bytes);
     }
 
     /// Evicts what is in the way of its bytes. Call it before allocating them.

@@ -54,6 +54,23 @@ impl Book {
         (self.last_ticket, granted)
     }
 
+    /// Enters an empty chore beside the entry with this `ticket`, for the same owner. Returns its own ticket.
+    pub fn supplement(&mut self, ticket: u64) -> u64 {
+        let owner = self.entries[&ticket].owner.clone();
+        self.last_ticket += 1;
+        let entry = Entry { owner, kind: Kind::Chore, bytes: 0, waiter: None, holds_back_owner: false };
+        self.entries.insert(self.last_ticket, entry);
+        self.last_ticket
+    }
+
+    /// Whether or not that fits.
+    pub fn resize(&mut self, ticket: u64, bytes: u64) {
+        let entry = self.entries.get_mut(&ticket).expect("it has not been released");
+        if std::mem::replace(&mut entry.bytes, bytes) > bytes {
+            self.grant();
+        }
+    }
+
     pub fn release(&mut self, ticket: u64) {
         self.entries.remove(&ticket);
         self.grant();

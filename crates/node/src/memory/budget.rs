@@ -13,6 +13,11 @@ const MOST_FOR_REQUESTS: u64 = 512 * MIB;
 /// After evaluations are stopped, their running tasks and arriving tiles have taken a node up to this much further.
 const OVERSHOOT: u64 = 64 * MIB;
 
+/// Each worker has a task's scratch memory, and pages that the allocator keeps for that thread alone. Those take about a
+/// fifth of this, which the forecasts leave to spare. See `journal/bug-many-threads.md`.
+const FOR_A_WORKER: u64 = 384 * MIB;
+const FEWEST_WORKERS: u64 = 4;
+
 /// The parts of a node's memory, in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -57,6 +62,11 @@ impl Budget {
     pub fn alone(self) -> Self {
         let receive = self.receive.min(MOST_RECEIVED_ALONE);
         Self { receive, work: self.work + self.receive - receive, ..self }
+    }
+
+    /// How many of the `threads` that it was given it has the memory for.
+    pub fn workers(&self, threads: usize) -> usize {
+        threads.min((self.memory / FOR_A_WORKER).max(FEWEST_WORKERS) as usize)
     }
 
     /// What a node with this many threads admits runs to.

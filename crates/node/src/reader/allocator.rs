@@ -16,7 +16,7 @@ use mimalloc::MiMalloc;
 /// A process that needed `2^k` bytes, or up to twice that, ends with this status plus `k`.
 const SHORT_OF_MEMORY: i32 = 128;
 
-/// Zero in a process that has no limit, where nothing is counted.
+/// Zero in a process that has no limit.
 static LIMIT: AtomicI64 = AtomicI64::new(0);
 static HELD: AtomicI64 = AtomicI64::new(0);
 
@@ -43,6 +43,7 @@ pub(super) fn needed(status: i32) -> Option<u64> {
 
 #[inline]
 fn count(bytes: i64) {
+    crate::memory::note_allocated(bytes);
     let limit = LIMIT.load(Relaxed);
     if limit > 0 {
         let held = HELD.fetch_add(bytes, Relaxed).saturating_add(bytes);

@@ -296,6 +296,7 @@ impl Batch<'_> {
             kriged = regression.predict(self.simulated, draws.count);
         }
         for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
+            geometry::checkpoint();
             let Errors { rounding, quadrature, deviation } = regression.errors[nth];
             let site = Regressed {
                 gaps: &gaps[..setup.vectors()],
@@ -312,9 +313,10 @@ impl Batch<'_> {
             }
             if let Some(merged) = self.mapping.left_out_stations() {
                 let members = merged.members(&setup.design, self.mapping.targets.rows[target] as usize);
-                rows.extend(
-                    members.iter().flat_map(|row| self.mapping.row_of(self.judge.row_left_out(&site, row))),
-                );
+                for row in &members {
+                    geometry::checkpoint();
+                    rows.extend(self.mapping.row_of(self.judge.row_left_out(&site, row)));
+                }
                 continue;
             }
             let trend = self.mapping.trend(target);

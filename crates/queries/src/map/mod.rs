@@ -72,6 +72,9 @@ const UNDETERMINED: [f64; ESTIMATES] = [0.0, f64::INFINITY, 0.0, 0.0];
 const BATCHES: usize = 128;
 const FEWEST_IN_BATCH: usize = 256;
 const MOST_IN_BATCH: usize = 4_096;
+/// Judging a result takes a product for each pair of the mean's terms and the effects' levels. So many take about a second,
+/// and there are more batches if one would have over twice that.
+const MOST_JUDGED: usize = 1 << 27;
 /// A target takes about as long as this many flops.
 const FLOPS_A_TARGET: f64 = 1.2e7;
 
@@ -486,6 +489,9 @@ impl Mapping {
     fn batches(&self) -> usize {
         let count = self.targets.rows.len();
         let usual = count.div_ceil(2 * (count / BATCHES).clamp(FEWEST_IN_BATCH, MOST_IN_BATCH / 2));
+        let results = self.left_out_stations().map_or(count, |_| self.setup.design.vectors()[0].len());
+        let for_judging = (results * self.setup.data_vectors().pow(2) / MOST_JUDGED).clamp(1, count);
+        let usual = usual.max(1 << for_judging.ilog2());
         match self.new {
             None if self.has_parcels() => self.frames.len(),
             // A few targets that lie all over the data would otherwise make one node collect every parcel.

@@ -389,8 +389,31 @@ impl State {
         Dataset { id, owner, doubts, ..self.show_file(&hash) }
     }
 
+    /// For a run or a drive. Hundreds of those are sent at every change, so they list only a few parts, unless a member
+    /// may be of an earlier release, which cannot ask for the rest.
+    pub(super) fn show_briefly(&self, id: DatasetId) -> Dataset {
+        const MOST_LISTED: usize = 8;
+        let Recorded { owner, hash, doubts, .. } = self.dataset(id).clone();
+        let parts = self.files[&hash].parts.len();
+        if parts <= MOST_LISTED || !self.keeps_every_file {
+            return self.show_dataset(id);
+        }
+        Dataset { id, owner, doubts, unlisted_parts: Some(parts), ..self.show_without_parts(&hash) }
+    }
+
+    /// Those of a dataset's parts that are in this range.
+    pub(super) fn show_parts(&self, id: DatasetId, range: std::ops::Range<usize>) -> Option<Vec<Dataset>> {
+        let parts = self.files.get(&self.recorded(id)?.hash)?.parts.get(range)?;
+        Some(parts.iter().map(|part| self.show_file(part)).collect())
+    }
+
     /// With no owner, and with the id of any dataset that has it, or else zero.
     pub(super) fn show_file(&self, hash: &Digest) -> Dataset {
+        let parts = self.files[hash].parts.iter().map(|part| self.show_file(part)).collect();
+        Dataset { parts, ..self.show_without_parts(hash) }
+    }
+
+    fn show_without_parts(&self, hash: &Digest) -> Dataset {
         let file = &self.files[hash];
         let unsound = self.sources(file).filter(|member| file.unsound.contains(&member.disk));
         Dataset {
@@ -403,7 +426,6 @@ impl State {
             era: file.era,
             sources: self.sources(file).map(|member| member.peer).collect(),
             unsound: unsound.map(|member| member.peer).collect(),
-            parts: file.parts.iter().map(|part| self.show_file(part)).collect(),
             ..Dataset::default()
         }
     }

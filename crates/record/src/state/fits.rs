@@ -46,7 +46,7 @@ pub struct Series {
     charged: u64,
     /// What its options and its result take in memory, or are expected to.
     #[serde(default)]
-    record_bytes: u64,
+    pub record_bytes: u64,
     /// An operator opened it, so no quota stops its optimizer.
     #[serde(default)]
     is_operators: bool,
@@ -439,7 +439,7 @@ impl State {
         let series = self.series(fit);
         let role = if series.is_operators { Role::Operator } else { Role::Analyst };
         let caller = Caller { owner: series.owner.clone(), role };
-        Some(Drive { fit, caller, dataset: self.show_dataset(series.dataset), spec: series.spec.clone()? })
+        Some(Drive { fit, caller, dataset: self.show_briefly(series.dataset), spec: series.spec.clone()? })
     }
 
     pub(super) fn show_fit(&self, id: FitId) -> Fit {

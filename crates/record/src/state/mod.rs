@@ -28,6 +28,7 @@ mod repairs;
 mod runs;
 mod sealed;
 mod shelf;
+mod size;
 mod spread;
 #[cfg(test)]
 mod spread_tests;

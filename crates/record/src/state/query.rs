@@ -73,6 +73,8 @@ pub enum Query {
     /// Whether this key has dismissed this member. It is refused if the key was for something else.
     HasDismissed(Caller, Key, MemberId, Lookup),
     Memories(FitId),
+    /// Some parts of a dataset that a run or a drive names.
+    Parts(DatasetId, Range<usize>),
     /// What admission would end a new evaluation of this fit with.
     Refusal(FitId, Demand),
     /// Whether a later try has taken this upload's place.
@@ -204,6 +206,9 @@ impl State {
             }
             Query::UnderHold(hold, id) => Reply::Dataset(self.show_held(*hold, *id)?),
             Query::MostSeconds(caller) => Reply::MostSeconds(self.most_seconds(caller)),
+            Query::Parts(id, range) => {
+                Reply::Datasets(self.show_parts(*id, range.clone()).ok_or(Error::Superseded)?)
+            }
             Query::Memories(fit) => Reply::Memories(self.memories(*fit)),
             Query::Refusal(fit, demand) => Reply::Refusal(self.refusal(*fit, *demand)),
             Query::IsReplaced(id) => Reply::Flag(self.is_replaced(*id)),

@@ -229,7 +229,7 @@ impl State {
         let Underway {
             place: (fit, seq), ref task, ref gang, ref handovers, memory, bf16, ref shares, ..
         } = self.runs[&run];
-        let dataset = self.show_dataset(self.series(fit).dataset);
+        let dataset = self.show_briefly(self.series(fit).dataset);
         let (request, attempt) = (self.step((fit, seq)).request.clone(), task.attempt.clone());
         let owner = self.series(fit).owner_id();
         let (analyst, sites, most_seconds) = (self.series(fit).owner.clone(), task.sites, task.most_seconds);
