@@ -328,3 +328,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)
 - [`plan` accepted what the cluster refused](bug-many-threads.md)
 - [Leaving out rows with effects held a worker for a minute](bug-long-batch-left-out.md)
+- [The Jacobian of rows that do not count dragged the shift down](bug-surplus-jacobian.md)
+- [The shift's interval missed the truth in one fit of four](bug-shift-near-its-pole.md)
+- [A network's fit converged below its peak, and went by the order of the rows](bug-panel-plateaus.md)
+- [The order of two million rows decided a fit's centre](bug-centre-of-a-sample.md)
+- [A variance of 0 was tested at 0.28](bug-bounds-by-raw-values.md)
+- [`--reml` beside a saved start dropped the covariates](bug-flags-beside-a-start.md)
+- [A screening flagged sound weeks, and missed a fault beside a second monitor](bug-screening-flags-sound-rows.md)
+- [Rounding beside a close pair shrank a variance](bug-blurred-variances.md)
+- [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
+- [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
