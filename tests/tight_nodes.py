@@ -87,7 +87,9 @@ class Draw:
         words = ["plan", path, "--nodes=1", *as_flags(POINT | self.options | {"threads": self.threads})]
         words += [f"--with={name}={value}" for name, value in self.further.items()]
         words += ["--gradient"] * (self.kind == "gradient")
-        place = bisect.bisect_left(MEBIBYTES, True, key=lambda it: printed(*words, f"--memory={it}MiB")["fits_in_memory"])
+        place = bisect.bisect_left(
+            MEBIBYTES, True, key=lambda it: printed(*words, f"--memory={it}MiB")["fits_in_memory"]
+        )
         return MEBIBYTES.start + place * MEBIBYTES.step
 
     def begin(self, cluster):

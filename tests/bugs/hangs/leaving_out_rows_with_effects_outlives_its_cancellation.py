@@ -1,20 +1,21 @@
-"""Leave-one-out of 300 stations with 600 rows each, and an effect for each station, holds a worker for over a minute after it is cancelled.
+"""Leave-one-out of 300 stations with 600 rows each, and an effect for each station, holds a worker for over a minute
+after it is cancelled.
 
 The rows merge into 300 stations, and one task then judges all the rows of its stations, each against every level of the
-effects (crates/queries/src/map/batch.rs:316 and check/src/regressed.rs:154, where a debugger found it). That loop has no
-checkpoint. On a node of one thread, as in the brief, another analyst's evaluation of 30 sites waits for all of it, whether the
-fit is cancelled or not. Times are the node's own CPU seconds.
+effects (crates/queries/src/map/batch.rs:316 and check/src/regressed.rs:154, where a debugger found it). That loop has
+no checkpoint. On a node of one thread, as in the brief, another analyst's evaluation of 30 sites waits for all of it,
+whether the fit is cancelled or not. Times are the node's own CPU seconds.
 
-It breaks P59 ("Cancelling stops a fit's evaluations within seconds", whose exception is for millions of sites) and P66. A
-right program keeps its tasks short, or interrupts them.
+It breaks P59 ("Cancelling stops a fit's evaluations within seconds", whose exception is for millions of sites) and P66.
+A right program keeps its tasks short, or interrupts them.
 """
 
 import tempfile
 import time
 
-from _security import PARAMETERS, Analyst, table
-from _node_and_children import cpu_seconds
 from _large_panels import panel
+from _node_and_children import cpu_seconds
+from _security import PARAMETERS, Analyst, table
 from cluster import Cluster
 from verdict import verdict
 
@@ -50,4 +51,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, flags=["--memor
     assert wait_after_cancelling(PARAMETERS) <= LONGEST_AFTER
     waited = wait_after_cancelling(PARAMETERS | {"effect_variance": 0.3})
 
-verdict(waited > LONGEST_AFTER, f"ann's evaluation of 30 sites waited at least {waited:.0f} s more after eve's fit was cancelled")
+verdict(
+    waited > LONGEST_AFTER,
+    f"ann's evaluation of 30 sites waited at least {waited:.0f} s more after eve's fit was cancelled",
+)

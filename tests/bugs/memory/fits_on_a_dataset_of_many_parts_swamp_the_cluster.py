@@ -1,17 +1,18 @@
-"""One analyst's 256 fits on 4,096 rows that came in 1,024 parts take nodes far beyond --memory, and hold up everyone's work.
+"""One analyst's 256 fits on 4,096 rows that came in 1,024 parts take nodes far beyond --memory, and hold up everyone's
+work.
 
-Both numbers are within the stated limits and the default quotas. With the same rows in one part, the same fits keep within
---memory, and another analyst's evaluation of 100 sites takes a tenth of a second. This script uses one node, where the excess
-is quick and steady. With NODES = 3 and three minutes it is worse, but varies: nodes of 512 MiB and 1 GiB had 792 MiB and 3.3 GiB,
-that evaluation took 10 to 25 s, and the leader was deposed with no fault.
+Both numbers are within the stated limits and the default quotas. With the same rows in one part, the same fits keep
+within --memory, and another analyst's evaluation of 100 sites takes a tenth of a second. This script uses one node,
+where the excess is quick and steady. With NODES = 3 and three minutes it is worse, but varies: nodes of 512 MiB and 1
+GiB had 792 MiB and 3.3 GiB, that evaluation took 10 to 25 s, and the leader was deposed with no fault.
 
 Each drive and each run in a member's assignments has its own copy of the dataset's record, with a record for every part
-(crates/record/src/state/members.rs:170-171, fits.rs:440). The leader builds and sends all of that again at every change, as
-the answer to a heartbeat (crates/ledger/src/leader/requests.rs:167). Nothing reserves or bounds it. That this is the whole
-cause is a guess.
+(crates/record/src/state/members.rs:170-171, fits.rs:440). The leader builds and sends all of that again at every
+change, as the answer to a heartbeat (crates/ledger/src/leader/requests.rs:167). Nothing reserves or bounds it. That
+this is the whole cause is a guess.
 
-It breaks P68 ("A node's process never has more resident than --memory"), P66 and P78. A right program keeps within its memory,
-and may make such fits wait or refuse them.
+It breaks P68 ("A node's process never has more resident than --memory"), P66 and P78. A right program keeps within its
+memory, and may make such fits wait or refuse them.
 """
 
 import contextlib
@@ -19,8 +20,8 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _security import Analyst, table
 from _node_and_children import Watch
+from _security import Analyst, table
 from cluster import Cluster, Refused
 from verdict import verdict
 
@@ -37,7 +38,9 @@ def worst(parts, seconds):
             upload = "/v1/uploads/" + eve.request("POST", "/v1/uploads", {"parts": parts})["id"]
 
             def send(nth):
-                eve.request("POST", f"{upload}/parts/{nth + 1}", HEADER + b"".join(LINES[nth * each :][:each]), nth % NODES)
+                eve.request(
+                    "POST", f"{upload}/parts/{nth + 1}", HEADER + b"".join(LINES[nth * each :][:each]), nth % NODES
+                )
 
             list(pool.map(send, range(parts)))
             fit = {"dataset": eve.request("POST", f"{upload}/finish")["id"], "optimize": {}}

@@ -1,12 +1,13 @@
-"""After one analyst has evaluated a few datasets in parts, an idle node refuses everyone's uploads, and calls sound copies damaged.
+"""After one analyst has evaluated a few datasets in parts, an idle node refuses everyone's uploads, and calls sound
+copies damaged.
 
-The cache keeps up to 64 idle datasets, since "each keeps a file open" (crates/node/src/datasets/cache.rs:20). But a dataset in
-parts keeps one open for each part of over 128 KiB (rows.rs:128), and nothing is evicted for want of descriptors. The hard limit
-here is Linux's default of 4,096, so four datasets are enough; the default quota allows forty. An `open` that fails is then
-taken for a missing copy (disk.rs:71). It lasts, though no work is under way.
+The cache keeps up to 64 idle datasets, since "each keeps a file open" (crates/node/src/datasets/cache.rs:20). But a
+dataset in parts keeps one open for each part of over 128 KiB (rows.rs:128), and nothing is evicted for want of
+descriptors. The hard limit here is Linux's default of 4,096, so four datasets are enough; the default quota allows
+forty. An `open` that fails is then taken for a missing copy (disk.rs:71). It lasts, though no work is under way.
 
-It breaks P66 ("One analyst cannot stall the others") and P78 (1,024 parts are accepted). A right program closes the files that
-nothing reads.
+It breaks P66 ("One analyst cannot stall the others") and P78 (1,024 parts are accepted). A right program closes the
+files that nothing reads.
 """
 
 import contextlib
@@ -15,8 +16,8 @@ import resource
 import tempfile
 import time
 
-from _security import Analyst, table
 from _many_parts import fit_on_parts
+from _security import Analyst, table
 from cluster import Cluster, Refused
 from verdict import verdict
 
@@ -51,4 +52,6 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, flags=["--memor
     time.sleep(15)
     held, seen = open_files(cluster), trouble(ann, 101)
 
-verdict(seen is not None, f"15 s after eve's work had ended, the node had {held} of {LIMIT} files open, and ann got: {seen}")
+verdict(
+    seen is not None, f"15 s after eve's work had ended, the node had {held} of {LIMIT} files open, and ann got: {seen}"
+)
