@@ -60,7 +60,7 @@ enum Halt {
 }
 
 async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
-    let spec: Optimize = records::decode_request(&drive.spec)?;
+    let spec = options(node, drive).await?;
     let (search, first, next_seq) = begin(node, drive, &spec).await?;
     let mut driver = Driver { node, drive, spec, derivatives: search.derivatives(), next_seq, earlier: None };
     // An earlier driver may have submitted its own start meanwhile, and whoever comes next will begin from that.
@@ -81,6 +81,15 @@ async fn search(node: &Node, drive: &Drive) -> Result<Estimate, Halt> {
             Step::Failed(error) => return Err(error.into()),
         }
     }
+}
+
+/// Without the client's own `data`, which can be long.
+async fn options(node: &Node, drive: &Drive) -> Result<Optimize, Halt> {
+    let spec = match drive.spec.is_empty() {
+        true => node.ledger.fit(&drive.caller, drive.fit, Duration::ZERO).await?.spec.unwrap_or_default(),
+        false => drive.spec.clone(),
+    };
+    Ok(Optimize { data: None, ..records::decode_request(&spec)? })
 }
 
 /// The start that the ledger has, and the place for it. What an older release began without a survey is passed over.

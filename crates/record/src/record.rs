@@ -645,7 +645,7 @@ pub struct Drive {
     pub caller: Caller,
     /// The data.
     pub dataset: Dataset,
-    /// What the optimizer is to do.
+    /// What the optimizer is to do. A long one is left out, and must be read from the fit.
     pub spec: Bytes,
 }
 

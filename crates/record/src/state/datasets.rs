@@ -393,12 +393,12 @@ impl State {
     /// may be of an earlier release, which cannot ask for the rest.
     pub(super) fn show_briefly(&self, id: DatasetId) -> Dataset {
         const MOST_LISTED: usize = 8;
-        let Recorded { owner, hash, doubts, .. } = self.dataset(id).clone();
-        let parts = self.files[&hash].parts.len();
+        let Recorded { owner, hash, .. } = self.dataset(id);
+        let parts = self.files[hash].parts.len();
         if parts <= MOST_LISTED || !self.keeps_every_file {
-            return self.show_dataset(id);
+            return Dataset { id, owner: owner.clone(), ..self.show_file(hash) };
         }
-        Dataset { id, owner, doubts, unlisted_parts: Some(parts), ..self.show_without_parts(&hash) }
+        Dataset { id, owner: owner.clone(), unlisted_parts: Some(parts), ..self.show_without_parts(hash) }
     }
 
     /// Those of a dataset's parts that are in this range.

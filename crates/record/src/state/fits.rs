@@ -436,10 +436,13 @@ impl State {
     }
 
     pub(super) fn show_drive(&self, fit: FitId) -> Option<Drive> {
+        const LONGEST_SENT_SPEC: usize = 1 << 10;
         let series = self.series(fit);
         let role = if series.is_operators { Role::Operator } else { Role::Analyst };
         let caller = Caller { owner: series.owner.clone(), role };
-        Some(Drive { fit, caller, dataset: self.show_briefly(series.dataset), spec: series.spec.clone()? })
+        // As for the parts of its dataset.
+        let spec = Some(series.spec.clone()?).filter(|it| it.len() <= LONGEST_SENT_SPEC || !self.keeps_every_file);
+        Some(Drive { fit, caller, dataset: self.show_briefly(series.dataset), spec: spec.unwrap_or_default() })
     }
 
     pub(super) fn show_fit(&self, id: FitId) -> Fit {
