@@ -33,6 +33,16 @@ joined_labels <- function(expression) {
   if (all(lengths(sides) > 0)) unlist(sides)
 }
 
+# `time = ~ date + hour` lists two of the `columns`, as other marks do. Their sum would count the hours as days.
+with_clock <- function(marks, columns) {
+  time <- marks[["time"]][[2]]
+  parts <- all.vars(time)
+  if (length(parts) < 2 || !all(all.names(time) %in% c(parts, "+")) || sum(parts %in% columns) < 2) return(marks)
+  if (!all(vapply(as.list(time), is.name, NA))) invalid("`time` takes a date and a time of day; put any arithmetic in I()")
+  marks$time <- stats::reformulate(sprintf("`%s,%s`", parts[1], parts[2]), env = baseenv())
+  marks
+}
+
 # One label from several columns. Numbers keep all their digits, and moments are in UTC, whose clock never goes back.
 joint_label <- function(...) {
   as_text <- function(column) {
@@ -80,11 +90,11 @@ mark_matrix <- function(columns, labels, groups = NULL, pollutants = levels(colu
       return(match(column, union(groups, column[!is.na(column)])))
     }
     if (role == "nugget_by") return(match(as_labels(column), nugget_levels(column)))
-    if (role == "pollutant") return(match(as.character(column), pollutants))
-    if (role == "replicate") {
+    if (role %in% c("replicate", "pollutant")) {
+      if (role == "pollutant") labels <- pollutants
       places <- match(if (is.character(labels)) as.character(column) else as_labels(column), labels)
       unknown <- !is.na(column) & is.na(places)
-      if (any(unknown)) invalid("the data has no replicate ", column[unknown][1])
+      if (any(unknown)) invalid("the data has no ", role, " ", column[unknown][1])
       return(places)
     }
     if (inherits(column, "POSIXt")) return(as.double(column) / 86400)

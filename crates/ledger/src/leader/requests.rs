@@ -80,6 +80,7 @@ impl Office {
         if let Err(full) = self.voter.record.state().check_room_for(&command, self.voter.record.bytes()) {
             return Some(Err(full));
         }
+        Box::pin(self.adopt_new_rules()).await;
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (
@@ -120,6 +121,11 @@ impl Office {
         let look = || {
             let state = self.voter.record.state();
             token.iter().try_for_each(|token| state.check_token(token))?;
+            if let Query::FilesBeingCopied { heard_within, refuser } = *query {
+                let (detector, now) = (self.detector.lock(), std::time::Instant::now());
+                let is_heard = |id| detector.has_heard_within(id, heard_within, now);
+                return Ok(Reply::Count(state.files_being_copied(is_heard, refuser)));
+            }
             state.answer(query, self.context.address)
         };
         let first = look();
@@ -158,9 +164,11 @@ impl Office {
 
     fn note(&self, beat: &Beat) {
         let (from, now) = (beat.member.peer, Instant::now());
+        let latest = self.voter.record.state().assignments_version(from.id);
         let mut detector = self.detector.lock();
         detector.hear(from.id, beat.can_vote, now);
         detector.note_health(from.id, beat.health);
+        detector.note_version(from.id, beat.version, latest);
         drop(detector);
         let state = self.voter.record.state();
         for &(run, about) in &beat.complaints {

@@ -20,6 +20,7 @@ mod rows;
 mod scrub;
 mod spread;
 mod stored;
+mod superseded;
 mod sweep;
 mod typed;
 mod upload;
