@@ -121,12 +121,11 @@ establish which it was.
 
 ## What is still open
 
-- **A fit's driver is appointed without regard to memory.** Its search can wait on a full node while others are idle, for as long as the run there lasts. One of three fits
-  of 30,000 sites started after 19 s instead of 1.7 s, and then only because the run in its way was restarted.
+- A fit's driver is appointed without regard to memory, but a search that waits for it [is moved](bug-search-on-a-full-node.md).
 - **Without a quota of seconds,** which is the default, a run keeps its memory for as long as it takes to prepare and compute. The grace of a search also doubles, [up to 512 s](bug-endless-restarts.md), so a long
   search that has given way several times can keep a run waiting for about as long as it has taken so far.
 - **Waiting for a thread is not timed.** An analyst's oldest run on a node is never recalled, and it holds its memory while it queues behind that analyst's other parsing.
 - **A queue of large predictions is short.** On a node of 1 GiB, one analyst's 96th queued prediction at 4,096 sites was refused, with an error that says to try again. The older program took 300.
 - A deleted file leaves the quota at once, and the disks a moment later.
-- A voter's copy of the ledger is bounded for each analyst, but is not reserved. Many analysts at their limits would take more than the allowance.
+- A voter's copy of the ledger [is bounded](bug-ledgers-memory.md), but is not reserved.
 - The arithmetic kernels have no checkpoints, so a cancellation can wait for one tile of the largest size: 2.5 s with tiles of 4,096.

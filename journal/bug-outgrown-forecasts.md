@@ -17,3 +17,12 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 **Cost.** A start that was cut down is further from the peak, so its fit takes more evaluations. The last digits of a large panel's fine map can differ from before.
 
 **Tests.** In `tests/bugs/memory`: `an_outage_in_a_large_panel_takes_its_start_beyond_memory`, `covariates_take_a_large_panels_start_beyond_memory` and `a_fine_map_of_a_large_panel_outgrows_the_nodes_memory`.
+
+## What is open
+
+- Three kinds of thread have no watch: those of Vecchia's approximation, those that make records of a stored form for other members, and the tasks that add up sums. The second also start before the run's reservation has come.
+- A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
+- Effects of several hundred sites still take gigabytes, [since every tile's sums are kept to the end](effects.md#the-forecast-of-memory). They are summaries, which the engine never frees and a repair may ask for again.
+- Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that.
+- A run keeps its memory for as long as it takes, unless there is a quota of seconds. Small writes to the ledger have no share.
+- More memory can admit less. Each further workspace takes 160 MiB at once from what runs are admitted to (`graph/src/memory.rs`), so with several threads a node of 800 MiB shows less than one of 640.

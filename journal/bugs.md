@@ -384,3 +384,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Rounding beside a close pair shrank a variance](bug-blurred-variances.md)
 - [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
+- [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)

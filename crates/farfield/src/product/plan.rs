@@ -291,12 +291,14 @@ impl Planner<'_> {
     fn halves(&self, [a, b]: [Id; 2]) -> Option<impl Iterator<Item = [Id; 2]> + use<>> {
         let (children, [own, its]) =
             (|cluster: Id| self.tree.children(cluster), self.frames([a, b]).map(longest));
-        let halves = match (children(a), children(b)) {
-            (Some([low, high]), _) if a == b => [Some([low, low]), Some([high, low]), Some([high, high])],
-            (Some([low, high]), other) if other.is_none() || own >= its => {
-                [Some([low, b]), Some([high, b]), None]
-            }
-            (_, other) => other.map(|[low, high]| [Some([a, low]), Some([a, high]), None])?,
+        // Looking into a region fetches its sites. One that spans a gap between replicates meets all the regions of both.
+        let halves = match (own >= its).then(|| children(a)).flatten() {
+            Some([low, high]) if a == b => [Some([low, low]), Some([high, low]), Some([high, high])],
+            Some([low, high]) => [Some([low, b]), Some([high, b]), None],
+            None => match children(b) {
+                Some([low, high]) => [Some([a, low]), Some([a, high]), None],
+                None => children(a).map(|[low, high]| [Some([low, b]), Some([high, b]), None])?,
+            },
         };
         Some(halves.into_iter().flatten())
     }
