@@ -118,7 +118,7 @@ def seconds_until_idle(cluster):
     return cpu_seconds(cluster) - began
 
 
-def attempt(draw, mebibytes):
+def attempt(draw, mebibytes, cancelled_after=CANCELLED_AFTER):
     """How it ended, any error's message, the node's peak, and how long it outlived its cancellation."""
     flags, after = ["--memory", f"{mebibytes}MiB"], 0
     with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, draw.threads, flags) as cluster:
@@ -126,7 +126,7 @@ def attempt(draw, mebibytes):
             try:
                 fit, path = draw.begin(cluster)
                 while (seen := cluster.request("GET", f"{path}?wait=0.3"))["state"] in ("queued", "running"):
-                    if cpu_seconds(cluster) > CANCELLED_AFTER:
+                    if cpu_seconds(cluster) > cancelled_after:
                         cluster.request("POST", f"/v1/fits/{fit}/cancel")
                         after = seconds_until_idle(cluster)
                 error = seen.get("error") or {}
