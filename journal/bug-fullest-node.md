@@ -15,6 +15,9 @@ Beside the ordering, the fullest fetched:
 **Fix.** The far field looks only into the region that it cuts. Its pairs are the same.
 
 Admission allowed 260 times the root of the sites beyond a node's share, but at most 400,000. Without that cap it is 2.6 million at a hundred million sites, which is what the fullest node had. So the cap is gone, and `plan` goes by the same figure.
+It asks for 603 machines of 4 GiB, not 404.
+
+**Cost.** Ten million sites need 37 such machines, not 35. Four million need 15, as before.
 
 **What is open.**
 
