@@ -81,6 +81,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A former voter kept deleted fits](bug-former-voters-log.md)
 - [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
 - [Backup and restore mishandled their folders](bug-backups-folders.md)
+- [A snapshot that changed in memory could spread to other voters](bug-unchecked-snapshot.md)
 - [A recovery erased files that had survived](bug-recovery-erases-files.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
@@ -191,7 +192,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 - [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
-- [A fit ends on the least smoothness, a little below a higher point (open)](bug-least-smoothness.md)
+- [A fit ended on the least smoothness, below a higher point](bug-least-smoothness.md)
 - [A test of `nugget=0` was withheld (open)](bug-hypothesis-out-of-reach.md)
 
 ### Files and formulas
@@ -237,6 +238,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)
 - [A long queue of fits made the leader leave office](bug-long-queue-of-fits.md)
 - [A test demanded all sixteen nodes of a busy machine](bug-fifteen-of-sixteen.md)
+- [A former voter on a slow link never got its vote back](bug-slow-newcomer.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)
@@ -365,6 +367,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A broken errand panics a thread](bug-broken-errands.md)
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)
+- [R's forked workers took each other's answers after a recovery](bug-forked-r-workers.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
@@ -385,3 +388,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
 - [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
+- [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
+- [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
+- [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)

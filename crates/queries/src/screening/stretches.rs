@@ -13,7 +13,7 @@ use itertools::{Itertools, iproduct, izip};
 
 use super::series::Series;
 
-/// The most rows of a stretch.
+/// The most rows of a stretch, unless it has its sensor's first row or last.
 pub const LONGEST: usize = 64;
 /// The sensors of that small network.
 const NEAREST: usize = 8;
@@ -29,7 +29,7 @@ fn dot(a: &Terms, b: &Terms) -> f64 {
 
 /// One of those series, in units of its noise. Each term has an exponential correlation in time.
 pub struct Mode {
-    /// Its share of the sensor.
+    /// Its share of the sensor, over that sensor's noise.
     weight: f64,
     variances: Terms,
     /// The reciprocal of each range in time.
@@ -53,7 +53,12 @@ pub fn modes(series: &Series, model: &Model) -> Vec<Vec<Mode>> {
         let unit = model.value("scale2").filter(|_| pollutant(nth) == 1).unwrap_or(1.0);
         let noise = median(noises.collect()).expect("a sensor has a row") / (unit * unit);
         let station = panel.stations[station as usize];
-        Sensor { site: station.site, level: station.level, noise: noise.max(1e-9 * model.total_variance()) }
+        Sensor {
+            site: station.site,
+            level: station.level,
+            unit,
+            noise: noise.max(1e-9 * model.total_variance()),
+        }
     };
     let sensors = station_of.iter().enumerate().map(describe).collect_vec();
     let (order, mut all) = (halving_order(&sites), (0..count).map(|_| Vec::new()).collect_vec());
@@ -76,6 +81,8 @@ pub fn modes(series: &Series, model: &Model) -> Vec<Vec<Mode>> {
 struct Sensor {
     site: u32,
     level: u32,
+    /// Of its values, if that of the first pollutant is 1.
+    unit: f64,
     /// That of a typical row, in the units of the first pollutant.
     noise: f64,
 }
@@ -111,6 +118,7 @@ fn modes_of(network: &[usize], (sensors, sites): (&[Sensor], &Sites), model: &Mo
     let of_levels = matrix(&|a, b| f64::from(sensors[a].level == sensors[b].level));
     let (variance, rate) =
         (|name| model.value(name).unwrap_or(0.0), |name| model.value(name).map_or(0.0, f64::recip));
+    let own = &sensors[network[0]];
     let mode = |(_, vector): (f64, Vec<f64>)| {
         let along = |matrix: &[Vec<f64>]| {
             let pairs = iproduct!(0..vector.len(), 0..vector.len());
@@ -125,7 +133,7 @@ fn modes_of(network: &[usize], (sensors, sites): (&[Sensor], &Sites), model: &Mo
             (variances[nth], rates[nth]) =
                 (field.variance() * along(now), later.as_deref().map_or(rate("time_range"), of_step));
         }
-        Mode { weight: vector[0] * vector[0], variances, rates }
+        Mode { weight: (vector[0] / own.unit).powi(2) / own.noise, variances, rates }
     };
     eigenpairs(fields[0].1.clone()).into_iter().map(mode).collect()
 }
@@ -141,7 +149,7 @@ struct Smoother {
 }
 
 impl Smoother {
-    /// Runs the filter. Each row has its lag until the next, unless that is independent of it.
+    /// Runs the filter. Each row but the last has its lag until the next, unless that is independent of it.
     fn new(mode: &Mode, lags: &[Option<f64>]) -> Self {
         let mut doubt: [Terms; 4] = from_fn(|a| from_fn(|b| f64::from(a == b) * mode.variances[a]));
         let advance = |lag: &Option<f64>| {
@@ -155,10 +163,29 @@ impl Smoother {
             (precision, from_fn(|a| decay[a] * shared[a] * precision), decay)
         };
         Self {
-            filtered: lags.iter().map(advance).collect(),
+            filtered: lags.iter().chain([&None]).map(advance).collect(),
             information: Default::default(),
             responses: VecDeque::new(),
         }
+    }
+
+    /// For each row, the sum of the inverse's entries among the rows up to it: the squared length of their indicator, once whitened.
+    fn leading_sums(mut self) -> Vec<f64> {
+        let (mut forecast, mut sum) = ([0.0; 4], 0.0);
+        let after_row = |(precision, gain, decay): &(f64, Terms, Terms)| {
+            let error = 1.0 - forecast.iter().sum::<f64>();
+            forecast = from_fn(|a| decay[a] * forecast[a] + gain[a] * error);
+            sum += precision * error * error;
+            (sum, forecast)
+        };
+        let (mut sums, forecasts): (Vec<f64>, Vec<Terms>) = self.filtered.iter().map(after_row).unzip();
+        // In the later rows the indicator is zero, so all of its forecast is an error.
+        for (sum, forecast) in izip!(&mut sums, &forecasts).rev() {
+            *sum += dot(forecast, &self.information.map(|row| dot(&row, forecast)));
+            self.responses.clear();
+            self.retreat(0.0, &mut [0.0]);
+        }
+        sums
     }
 
     /// Adds `weight` times the next row's `line` of the inverse, from its diagonal on.
@@ -181,6 +208,26 @@ impl Smoother {
     }
 }
 
+/// The lags between a sensor's rows.
+fn lags(series: &Series, sensor: usize) -> Vec<Option<f64>> {
+    series.sensors[sensor].clone().skip(1).map(|place| series.lag_before(place)).collect()
+}
+
+/// For each row of a `sensor`, the variance for all its rows up to that one, and for all from that one on.
+pub fn of_ends(series: &Series, (sensor, modes): (usize, &[Mode])) -> Vec<[f64; 2]> {
+    let forwards = lags(series, sensor);
+    let backwards = forwards.iter().rev().copied().collect_vec();
+    let mut all = vec![[0.0; 2]; forwards.len() + 1];
+    for mode in modes {
+        let [leading, trailing] =
+            [&forwards, &backwards].map(|lags| Smoother::new(mode, lags).leading_sums());
+        for (both, up_to, from) in izip!(&mut all, leading, trailing.into_iter().rev()) {
+            *both = [both[0] + mode.weight * up_to, both[1] + mode.weight * from];
+        }
+    }
+    all
+}
+
 /// Gives `visit` each place of a `sensor`, with the variance of each stretch that begins there, from a length of 1 on. `precision`
 /// gives the exact variance of `x` at a place.
 pub fn each_start(
@@ -190,7 +237,7 @@ pub fn each_start(
     mut visit: impl FnMut(usize, &[f64]),
 ) {
     let own = series.sensors[sensor].clone();
-    let lags = own.clone().skip(1).map(|place| series.lag_before(place)).chain([None]).collect_vec();
+    let lags = lags(series, sensor);
     let mut smoothers = modes.iter().map(|mode| Smoother::new(mode, &lags)).collect_vec();
     // Each later row's entries are scaled so that its diagonal one is exact.
     let (mut variances, mut scales) = ([0.0; LONGEST], [0.0; LONGEST]);
