@@ -393,6 +393,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
 - [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
 - [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
+- [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
+- [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
+- [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)
+- [`plan` accepted what the cluster refused](bug-many-threads.md)
+- [Leaving out rows with effects held a worker for a minute](bug-long-batch-left-out.md)
 - [The Jacobian of rows that do not count dragged the shift down](bug-surplus-jacobian.md)
 - [The shift's interval missed the truth in one fit of four](bug-shift-near-its-pole.md)
 - [A network's fit converged below its peak, and went by the order of the rows](bug-panel-plateaus.md)
@@ -403,6 +408,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Rounding beside a close pair shrank a variance](bug-blurred-variances.md)
 - [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
+- [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)

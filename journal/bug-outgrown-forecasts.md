@@ -1,0 +1,30 @@
+# Nothing stopped a search, or a single task, that outgrew its forecast
+
+**How it showed.** The start of a large panel with an outage took 1,600 MiB on a node of 1,232, and one with 100 covariates over 800 on 600. A map of 360,000 sites from such a panel took 2,650 of 2,304.
+Found by independent testing of the service under stress, and of an analyst's work.
+
+**Cause.** The forecasts lack terms, as some always will. But the ceiling was looked at only between tasks, and where a task noted what it kept. Searches and preparations never looked.
+
+**Fix.** All such work now runs under a *watch* (`tile/src/watch.rs`), which its threads inherit. Every checkpoint asks it, at most once in 2 ms, and so does a large matrix while it is filled.
+
+- A task is stopped half way from the ceiling to `--memory`, and its attempt asks for more room. So does a preparation that is stopped.
+- For a search or a preparation the allocator counts what it holds. What exceeds its reservation is entered in the account, and it is stopped just below the ceiling, so that no evaluation is blamed for it (`node/src/memory/overdraft.rs`).
+- A draft that is stopped is tried on one thread, and then on fewer stations. If an eighth of them is too much, the fit starts from its samples.
+- A large panel's map takes its columns through the far field a few at a time, so a new site takes what the forecast says, whatever the number of times.
+
+We did not add the gaps and the covariates to the draft's forecast. The gaps are not known before the data is read, and a larger forecast would refuse fits that can do without the whole draft.
+
+**Cost.** A start that was cut down is further from the peak, so its fit takes more evaluations. The last digits of a large panel's fine map can differ from before.
+
+**Tests.** In `tests/bugs/memory`: `an_outage_in_a_large_panel_takes_its_start_beyond_memory`, `covariates_take_a_large_panels_start_beyond_memory` and `a_fine_map_of_a_large_panel_outgrows_the_nodes_memory`.
+
+## What is open
+
+- `tests/tight_nodes.py` draws requests for nodes that only just admit them. Its seed 212, a nested model with the effects of 100 groups on 20,000 sites, is planned for 664 MiB, and is stopped there. So it is by 555d46dc.
+  We have not found which term the forecast lacks. The case is `tests/bugs/memory/effects_of_a_hundred_groups_outgrow_their_plan.py`.
+- Three kinds of thread have no watch: those of Vecchia's approximation, those that make records of a stored form for other members, and the tasks that add up sums. The second also start before the run's reservation has come.
+- A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
+- Effects of several hundred sites still take gigabytes, [since every tile's sums are kept to the end](effects.md#the-forecast-of-memory). They are summaries, which the engine never frees and a repair may ask for again.
+- Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that.
+- A run keeps its memory for as long as it takes, unless there is a quota of seconds. Small writes to the ledger have no share.
+- More memory can admit less. Each further workspace takes 160 MiB at once from what runs are admitted to (`graph/src/memory.rs`), so with several threads a node of 800 MiB shows less than one of 640.
