@@ -379,6 +379,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A false name or type was believed against the numbers (open in part)](bug-false-names-and-types.md)
 - [Four faults of the reader's own process](bug-readers-wait-and-swell.md)
 - [Bad uploads get another analyst's evaluation refused](bug-wide-uploads.md)
+- [With the manual's certificate, clients cannot fail over](bug-tls-announces-addresses.md)
+- [A `cholla up` that is killed while it founds never starts again](bug-killed-while-founding.md)
 - [A broken errand panics a thread](bug-broken-errands.md)
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)

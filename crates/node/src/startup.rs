@@ -75,12 +75,17 @@ pub async fn start(
     let listener =
         once_free(|| ready(bind(http))).await.map_err(Error::doing(format!("serve HTTP on {http}")))?;
     http = listener.local_addr().unwrap_or(http);
+    let given = if http.ip().is_unspecified() { own_name } else { &options.http };
     if http.ip().is_unspecified() {
         http.set_ip(endpoint.me().address.ip());
     }
 
-    let scheme = if options.tls_cert.is_some() { "https" } else { "http" };
-    let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(http.to_string()));
+    // A certificate names the host as the operator does, and not by its address.
+    let (scheme, usual) = match options.tls_cert.as_ref().and(given.rsplit_once(':')) {
+        Some((host, _)) => ("https", format!("{host}:{}", http.port())),
+        None => ("http", http.to_string()),
+    };
+    let url = format!("{scheme}://{}", options.advertise_http.clone().unwrap_or(usual));
     let memory = budget.memory;
     let arithmetic = tile::arithmetic();
     let cluster = folder.cluster().map(tracing::field::display);

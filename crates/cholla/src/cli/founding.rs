@@ -17,6 +17,8 @@ use super::{cannot, invalid, local};
 
 /// The ledger has no more voters than this.
 const MOST_VOTERS: usize = 5;
+/// How the name of a draft folder begins.
+const DRAFT: &str = ".cholla-draft-";
 
 /// The flags that `init` and `restore` share.
 #[derive(clap::Args)]
@@ -285,7 +287,13 @@ fn draft_beside(path: &Path, line: &str) -> io::Result<tempfile::NamedTempFile> 
 /// A folder that is removed unless it is renamed. Only its owner can read it, because it holds everyone's data.
 pub fn private_draft(parent: &Path) -> io::Result<tempfile::TempDir> {
     let owner_only = fs::Permissions::from_mode(0o700);
-    tempfile::Builder::new().prefix(".cholla-draft-").permissions(owner_only).tempdir_in(parent)
+    tempfile::Builder::new().prefix(DRAFT).permissions(owner_only).tempdir_in(parent)
+}
+
+/// Whether a folder has nothing but what a command that was cut short has left.
+pub fn has_only_drafts(folder: &Path) -> bool {
+    let is_draft = |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with(DRAFT);
+    fs::read_dir(folder).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_draft)))
 }
 
 pub fn sync(folder: &Path) -> io::Result<()> {

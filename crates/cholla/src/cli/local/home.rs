@@ -9,7 +9,7 @@ use ledger::Holding;
 use node::Key;
 
 use super::{Ports, data_folder, is_empty};
-use crate::cli::founding::{NewCluster, require_no_ledger, write_key};
+use crate::cli::founding::{NewCluster, has_only_drafts, require_no_ledger, write_key};
 use crate::cli::output::note;
 
 pub struct Home {
@@ -36,7 +36,7 @@ impl Home {
         if self.seeds.is_empty() {
             return Ok(());
         }
-        if self.folders.iter().all(|folder| is_empty(folder)) {
+        if self.folders.iter().all(|folder| is_empty(folder) || has_only_drafts(folder)) {
             return self.with_new_key(None, |cluster| cluster.found(first));
         }
         let key = fs::read_to_string(&self.key_file).ok().and_then(|text| Key::parse(&text));
