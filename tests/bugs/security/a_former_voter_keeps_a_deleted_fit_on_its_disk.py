@@ -20,8 +20,8 @@ def traces(*among):
 
 
 def voters_forget():
-    for _ in range(250):
-        nodes.request("DELETE", f"/v1/fits/{nodes.new_fit(dataset)}")
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: nodes.request("DELETE", "/v1/loans/unknown"), range(500)))
     return not traces(0, 1, 3)
 
 
@@ -36,7 +36,7 @@ with Nodes(4, seeds=3) as nodes:
     nodes.restart(2)
     nodes.request("DELETE", f"/v1/fits/{fit}")
     # The control.
-    wait_until(voters_forget, "the voters' files to lose the fit", 300)
+    assert any(voters_forget() for _ in range(80)), "the voters' files still have the fit after 40,000 entries"
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not traces(2), "the former voter's file to lose the fit", 30)
     left = traces(2)
