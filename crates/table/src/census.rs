@@ -9,6 +9,7 @@ use crate::codes::Spread;
 use crate::doubts::Doubts;
 use crate::error::{Sighting, Spot};
 use crate::part::{Cell, Part};
+use crate::spans::Spans;
 use crate::{Dates, Storage, Use, Wanted};
 
 /// The spellings of a column that has no use yet are compared only until there are this many.
@@ -20,8 +21,9 @@ pub const LIMITS: [f64; 3] = [90.0, 360.0, 1e100];
 #[derive(Default)]
 pub struct Tally {
     pub spread: Spread,
-    /// The first number that needs the other mark.
+    /// The first number that needs the other mark, and how many do.
     pub misfit: Option<Sighting>,
+    pub misfits: usize,
     /// The first beyond each of the [`LIMITS`].
     pub beyond: [Option<Sighting>; 3],
 }
@@ -41,8 +43,7 @@ pub struct Calendar {
     pub zoneless: Option<Sighting>,
     /// The least and the greatest offset from UTC, in seconds.
     pub offsets: Option<[i32; 2]>,
-    /// The shortest and the longest span, if cells such as `08:00-09:00` give a start and an end.
-    pub spans: Option<[i32; 2]>,
+    pub spans: Option<Spans>,
     /// The most [whole days](moments::Moment::days) that a cell stands for.
     pub days: u8,
     /// How many numbers have the [digits of a date](moments::of_digits).
@@ -77,8 +78,9 @@ pub struct Census<'a> {
     pub has_long_serial: bool,
     /// By decimal mark.
     pub tallies: [Tally; 2],
-    /// The first number that the marks read differently.
+    /// The first number that the marks read differently, and how many they do.
     pub ambiguous: Option<Sighting>,
+    pub ambiguities: usize,
     pub doubts: Doubts,
     /// The first cell that is neither a number nor a gap among numbers.
     pub word: Option<Sighting>,
@@ -117,6 +119,7 @@ impl<'a> Census<'a> {
             has_long_serial: false,
             tallies: Default::default(),
             ambiguous: None,
+            ambiguities: 0,
             doubts: Doubts::default(),
             word: None,
             calendar: Calendar::default(),
@@ -181,6 +184,7 @@ impl<'a> Census<'a> {
         self.first_number.get_or_insert_with(sighting);
         for (tally, reading) in self.tallies.iter_mut().zip(readings) {
             let Some(number) = reading else {
+                tally.misfits += 1;
                 tally.misfit.get_or_insert_with(sighting);
                 continue;
             };
@@ -194,6 +198,7 @@ impl<'a> Census<'a> {
         let number = readings[0].or(readings[1]).unwrap_or(f64::NAN);
         let is_integer = match (readings, cell) {
             ([Some(one), Some(other)], _) if one != other => {
+                self.ambiguities += 1;
                 self.ambiguous.get_or_insert_with(sighting);
                 false
             }
@@ -287,8 +292,8 @@ impl Calendar {
         self.days = self.days.max(moment.days);
         if let Some(offset) = moment.offset {
             widen(&mut self.offsets, offset);
-            widen(&mut self.spans, -offset - moment.time_of_day());
         }
+        Spans::add(&mut self.spans, moment, text);
         match moment.offset {
             None => _ = self.zoneless.get_or_insert_with(sighting),
             Some(0) => {}

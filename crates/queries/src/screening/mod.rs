@@ -1,13 +1,15 @@
 //! Screening for faulty sensors, by rounds of leave-one-out. See `journal/screening.md`.
 //!
-//! A *fault* is a shift of one row, or of a stretch of one sensor's rows. With `x = inv(Sigma) v`, and `u` indicating those rows,
+//! A *fault* is a shift of one row, of a stretch of one sensor's rows, or of all of them. With `x = inv(Sigma) v`, and `u` indicating those rows,
 //! its estimate is `u'x` over the variance of that. A fault makes its neighbours look wrong too. So a round flags only the
 //! strongest of each neighbourhood, and the next one has their shifts taken off the values.
 //!
 //! Leave-one-out gives no stretch's variance, so that is [approximated](stretches). A shift moves `u'x` by exactly the model's
 //! variance, which the next round thus measures. Every round judges the known faults again, and withdraws those that fail.
 
+mod misfits;
 mod series;
+mod shifts;
 mod stretches;
 
 use std::collections::HashMap;
@@ -15,10 +17,11 @@ use std::ops::Range;
 
 use covariance::Model;
 use geometry::MarkedSites;
-use itertools::{Itertools, izip};
+use itertools::{Itertools, chain, izip};
 use serde::{Deserialize, Serialize};
 
 use self::series::Series;
+use self::shifts::Shifted;
 use self::stretches::{LONGEST, Mode};
 use super::Prediction;
 
@@ -27,10 +30,6 @@ const MOST_ROUNDS: usize = 32;
 const MOST_FAULTS: usize = 20_000;
 /// There are many more stretches than rows, so their limit is this many times as high.
 const FOR_STRETCHES: f64 = 1.5;
-/// The spread of the stretches of a length is read off the data if those have room for so many.
-const FEWEST_STRETCHES: usize = 30;
-/// The median size of a standard normal.
-const MEDIAN_SIZE: f64 = 0.6745;
 /// A gross fault shows far away, and in the mean. So whatever is this many times weaker waits for the next round.
 const DWARFING: f64 = 10.0;
 /// The shifts are settled once none would change by this share of its limit.
@@ -39,8 +38,6 @@ const SETTLED: f64 = 0.25;
 const WITHDRAWN: f64 = 0.95;
 /// Other shifts of the same round disturb the measurement of a variance. So it is believed to be at least this share of the expected one.
 const LEAST_CORRECTION: f64 = 0.7;
-/// Three standard errors of a variance that is read off a median of squares, times the root of their number.
-const BY_CHANCE: f64 = 7.0;
 /// A round shifts at most so many stretches, since their steps go through the ledger too.
 const MOST_STEPS: usize = 2_000;
 
@@ -74,8 +71,12 @@ struct Evidence<'a> {
     modes: Vec<Vec<Mode>>,
     /// At each place, the entry of `x` and its variance.
     entries: Vec<[f64; 2]>,
-    /// From a length of 1 on: how many times more the sums of the data vary than the model says, as those of real sensors do.
+    /// The [`misfits`] of stretches, from a length of 1 on.
     misfits: Vec<f64>,
+    /// At each place, the variance for its sensor's rows up to there, and from there on.
+    ends: Vec<[f64; 2]>,
+    /// The misfit of each sensor as a whole. Without one, only its short stretches are tested.
+    wholes: Vec<Option<f64>>,
     /// The variance of each stretch that has a shift, or has just had one.
     of_known: HashMap<Range<usize>, f64>,
     /// For each sensor, what has been [measured](Screening::measured) of its stretches.
@@ -93,11 +94,14 @@ impl<'a> Evidence<'a> {
             0.0 => [0.0; 2],
             precision => [(model.to_gaussian(values[row]) - left_out.mean[row]) * precision, precision],
         };
+        let modes = stretches::modes(series, model);
         let evidence = Self {
             series,
-            modes: stretches::modes(series, model),
+            ends: (0..modes.len()).flat_map(|it| stretches::of_ends(series, (it, &modes[it]))).collect(),
+            modes,
             entries: series.rows.iter().map(entry).collect(),
             misfits: Vec::new(),
+            wholes: Vec::new(),
             of_known: HashMap::new(),
             measured: vec![Vec::new(); series.sensors.len()],
         };
@@ -106,13 +110,11 @@ impl<'a> Evidence<'a> {
         let (mut squares, mut of_known) = (vec![Vec::new(); LONGEST], HashMap::new());
         for (sensor, own) in series.sensors.iter().enumerate() {
             evidence.each_start(sensor, |start, all| {
-                of_known.extend(
-                    known
-                        .get(&start)
-                        .into_iter()
-                        .flatten()
-                        .map(|&it| (it.clone(), all.get(it.len() - 1).map_or(0.0, |sums| sums[1]))),
-                );
+                for &places in known.get(&start).into_iter().flatten() {
+                    let variance =
+                        evidence.of_long(sensor, places).unwrap_or_else(|| all[places.len() - 1][1]);
+                    of_known.insert(places.clone(), variance);
+                }
                 for (&[sum, variance], squares, length) in izip!(all, &mut squares, 1_usize..).skip(1) {
                     if variance > 0.0 && (start - own.start).is_multiple_of(length.div_ceil(2)) {
                         squares.push(sum * sum / variance);
@@ -120,7 +122,9 @@ impl<'a> Evidence<'a> {
                 }
             });
         }
-        Self { misfits: misfits(series, squares), of_known, ..evidence }
+        let sums = series.sensors.iter().map(|own| [evidence.sum(own), evidence.ends[own.start][1]]);
+        let wholes = misfits::of_wholes(series, &sums.collect_vec());
+        Self { misfits: misfits::of_lengths(series, squares), wholes, of_known, ..evidence }
     }
 
     /// Gives `visit` each place of a sensor, with the sum of `x` and its variance for each stretch that begins there.
@@ -141,6 +145,15 @@ impl<'a> Evidence<'a> {
         );
     }
 
+    /// The variance for a whole sensor, or for over [`LONGEST`] of its first or last rows. Nothing for any other stretch.
+    fn of_long(&self, sensor: usize, places: &Range<usize>) -> Option<f64> {
+        let own = &self.series.sensors[sensor];
+        let is_long = places.len() > LONGEST || places == own && own.len() > 1;
+        is_long.then(|| {
+            if places.end == own.end { self.ends[places.start][1] } else { self.ends[places.end - 1][0] }
+        })
+    }
+
     fn sum(&self, places: &Range<usize>) -> f64 {
         self.entries[places.clone()].iter().map(|entry| entry[0]).sum()
     }
@@ -157,10 +170,16 @@ impl<'a> Evidence<'a> {
 
     /// The shift of a sensor's stretch with this sum and variance, and the size of shift that is just on the limit.
     fn judge(&self, sensor: usize, places: &Range<usize>, [sum, variance]: [f64; 2], limit: f64) -> [f64; 2] {
-        let (correction, misfit) =
-            (self.correction(sensor, places), self.misfits[places.len().min(self.misfits.len()) - 1]);
+        let of_length = self.misfits[places.len().min(self.misfits.len()) - 1];
+        let misfit = match self.wholes[sensor] {
+            Some(of_whole) if *places == self.series.sensors[sensor] => of_whole,
+            Some(of_whole) if places.len() > LONGEST => of_whole.max(of_length),
+            _ => of_length,
+        };
+        let (correction, variance) =
+            (self.correction(sensor, places), self.of_long(sensor, places).unwrap_or(variance));
         let limit = if places.len() > 1 { FOR_STRETCHES * limit } else { limit };
-        let on_limit = limit * (variance * correction.max(misfit)).sqrt();
+        let on_limit = limit * (variance * correction.max(misfit).max(1.0) * misfit.min(1.0)).sqrt();
         if variance > 0.0 {
             [sum, on_limit].map(|it| it / (variance * correction))
         } else {
@@ -168,40 +187,37 @@ impl<'a> Evidence<'a> {
         }
     }
 
-    /// For each place, the strongest stretch that begins there, if that is over its limit.
+    /// For each place, the strongest stretch that begins there, and for each sensor the strongest long one; if over its limit.
     fn suspects(&self, limit: f64) -> Vec<Suspect> {
         let mut suspects = Vec::new();
-        for sensor in 0..self.series.sensors.len() {
+        for (sensor, own) in self.series.sensors.iter().enumerate() {
+            let suspect = |(places, sums): (Range<usize>, [f64; 2])| {
+                let [shift, on_limit] = self.judge(sensor, &places, sums, limit);
+                Suspect { sensor, places, excess: shift.abs() / on_limit, shift, fault: None }
+            };
             self.each_start(sensor, |start, all| {
-                let suspect = |(&sums, length): (_, usize)| {
-                    let places = start..start + length;
-                    let [shift, on_limit] = self.judge(sensor, &places, sums, limit);
-                    Suspect { sensor, places, excess: shift.abs() / on_limit, shift, fault: None }
-                };
-                let over = all.iter().zip(1..=self.misfits.len()).map(suspect).filter(|it| it.excess > 1.0);
-                suspects.extend(over.min_by(|a, b| b.excess.total_cmp(&a.excess)));
+                let stretches = (1..=self.misfits.len()).map(|length| start..start + length);
+                suspects.extend(strongest(stretches.zip(all.iter().copied()).map(suspect)));
             });
+            if self.wholes[sensor].is_some() {
+                let (whole, mut before) = (self.sum(own), 0.0);
+                let cut_at = |place: usize| {
+                    let sides = [(own.start..place, before), (place..own.end, whole - before)];
+                    before += self.entries[place][0];
+                    sides
+                };
+                let with_variance =
+                    |(places, sum)| self.of_long(sensor, &places).map(|it| (places, [sum, it]));
+                suspects
+                    .extend(strongest(own.clone().flat_map(cut_at).filter_map(with_variance).map(suspect)));
+            }
         }
         suspects
     }
 }
 
-/// The [misfits](Evidence::misfits), from the `squares` of the standardized sums of each length. Only lengths that have one are tested.
-fn misfits(series: &Series, squares: Vec<Vec<f64>>) -> Vec<f64> {
-    let mut misfits = vec![1.0];
-    for (squares, length) in squares.into_iter().zip(1..).skip(1) {
-        let room = series.sensors.iter().map(|own| own.len() / length).sum::<usize>();
-        let Some(median) = stretches::median(squares) else { break };
-        misfits.push(match length {
-            _ if room >= FEWEST_STRETCHES => {
-                (median / MEDIAN_SIZE.powi(2) - BY_CHANCE / (room as f64).sqrt()).max(1.0)
-            }
-            2 => break,
-            // An offset that the model lacks adds this much, and nothing adds more.
-            _ => 1.0 + (misfits[length - 2] - 1.0) * length as f64 / (length - 1) as f64,
-        });
-    }
-    misfits
+fn strongest(suspects: impl Iterator<Item = Suspect>) -> Option<Suspect> {
+    suspects.filter(|it| it.excess > 1.0).min_by(|a, b| b.excess.total_cmp(&a.excess))
 }
 
 impl Screening {
@@ -235,9 +251,13 @@ impl Screening {
         let measured = self.measured_after(&evidence);
         measured.iter().for_each(|it| evidence.measured[series.sensor_at(it.0.start)].push(it.clone()));
         // Known faults compete with new ones for a better shift, since two that are near would each overshoot.
-        let mut suspects = self.revisions(&series, &evidence, limit);
-        suspects.extend(evidence.suspects(limit));
-        let chosen = local_maxima(&series, suspects.into_iter().unique_by(|it| it.places.clone()).collect());
+        let suspects = chain!(
+            self.reversals(&series, &evidence, limit),
+            self.revisions(&series, &evidence, limit),
+            evidence.suspects(limit)
+        );
+        let unsettled = suspects.unique_by(|it| it.places.clone()).filter(|it| it.excess >= SETTLED);
+        let chosen = local_maxima(&series, unsettled.collect());
         let mut next =
             Self { rounds: self.rounds + 1, faults: self.faults.clone(), steps: Vec::new(), measured };
         chosen.iter().for_each(|suspect| next.shift(suspect, &evidence));
@@ -293,19 +313,32 @@ impl Screening {
         }
     }
 
-    /// For each row, the length of the longest fault that it is in. A stretch may take in sound rows at its ends, whose shift a
-    /// later fault gives back. Those are not flagged.
+    /// For each row, the length of the longest fault that it is in, or 0 if it is sound.
     fn flagged(&self, series: &Series) -> Vec<f64> {
-        let mut rows = vec![[0.0_f64; 3]; series.rows.len()];
-        for (places, shift) in &self.faults {
-            for &row in &series.rows[places.clone()] {
-                let [longest, largest, total] = rows[row];
-                rows[row] = [longest.max(places.len() as f64), largest.max(shift.abs()), total + shift];
-            }
-        }
-        let length =
-            |[longest, largest, total]: [f64; 3]| if total.abs() > largest / 2.0 { longest } else { 0.0 };
-        rows.into_iter().map(length).collect()
+        let mut lengths = vec![0.0; series.rows.len()];
+        let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), lengths.len()));
+        shifted.filter(|it| it.1.is_faulty()).for_each(|(&row, it)| lengths[row] = it.longest as f64);
+        lengths
+    }
+
+    /// Each sensor whose faults were put on the wrong [side](shifts::for_other_side) of their steps, even if that is mended already.
+    fn reversals(&self, series: &Series, evidence: &Evidence, limit: f64) -> Vec<Suspect> {
+        let numbers: HashMap<_, _> = self.faults.iter().map(|fault| &fault.0).zip(0_usize..).collect();
+        let of_whole =
+            |places: &Range<usize>| numbers.get(&series.sensors[series.sensor_at(places.start)]).copied();
+        let others = self.faults.iter().enumerate().filter(|(nth, fault)| of_whole(&fault.0) != Some(*nth));
+        let shifted = Shifted::by(others.map(|it| it.1), series.rows.len());
+        let reversal = |(sensor, own): (usize, &Range<usize>)| {
+            evidence.wholes[sensor]?;
+            let [further, on_limit] =
+                evidence.judge(sensor, own, [evidence.sum(own), evidence.of_long(sensor, own)?], limit);
+            let known = of_whole(own).map_or(0.0, |nth| self.faults[nth].1);
+            let shift = shifts::for_other_side(&shifted[own.clone()], [known + further, on_limit])? - known;
+            // It waits for any stronger suspect of its sensor.
+            let excess = (shift.abs() / on_limit).min(SETTLED);
+            Some(Suspect { sensor, places: own.clone(), excess, shift, fault: of_whole(own) })
+        };
+        series.sensors.iter().enumerate().filter_map(reversal).collect()
     }
 
     /// What has been [measured](Self::measured), with what the `evidence` shows of the last steps.

@@ -10,6 +10,7 @@ use table::{Options, Request, Use, Wanted};
 
 use super::columns::Column;
 use super::file::{Cells, File};
+use crate::cli::output::note;
 
 /// The rows of a file that have every column.
 #[derive(Clone)]
@@ -43,6 +44,9 @@ impl Rows {
         either: Option<[usize; 2]>,
     ) -> Result<(Self, Vec<Cells>), Error> {
         let mut all = file.read(request)?;
+        if let Some(lines) = file.table.passed_over() {
+            note(format_args!("{}{lines}", if request.of_new_sites { "In the new sites: " } else { "" }));
+        }
         let mut gaps = Vec::from_iter(
             all.iter().map(|it| Vec::from_iter(it.numbers.iter().positions(|it| it.is_nan()))),
         );
@@ -173,12 +177,17 @@ impl Rows {
     }
 
     /// Words the cluster's refusal of a repeated site with the rows of the user's file.
-    pub fn relocate(&self, mut error: Error) -> Error {
+    pub fn relocate(&self, error: Error) -> Error {
+        Self::renumber(error, |place| self.number(place))
+    }
+
+    /// The same refusal, with the `number` of each row's place from 0.
+    pub fn renumber(mut error: Error, number: impl Fn(usize) -> usize) -> Error {
         const BEFORE: &str = "data row ";
         let renumbered = |piece: &str| {
             let rest = piece.trim_start_matches(|it: char| it.is_ascii_digit());
             match piece[..piece.len() - rest.len()].parse::<usize>() {
-                Ok(row @ 1..) => format!("{}{rest}", self.number(row - 1)),
+                Ok(row @ 1..) => format!("{}{rest}", number(row - 1)),
                 _ => piece.into(),
             }
         };
