@@ -5,6 +5,7 @@ Some 9,000 entries after the deletion, the voters' own files have no trace of it
 """
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 from _storage_nodes import Nodes, patiently
 from cluster import wait_until
@@ -21,7 +22,7 @@ def traces(*among):
 
 def voters_forget():
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda _: nodes.request("DELETE", "/v1/loans/unknown"), range(500)))
+        list(pool.map(lambda _: nodes.request("DELETE", f"/v1/fits/{nodes.new_fit(dataset)}"), range(250)))
     return not traces(0, 1, 3)
 
 
