@@ -107,6 +107,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [changed-tests](changed-tests.md) | a verdict on each test and promise that has changed since 04f2766 |
 | [audit-of-740725f4](audit-of-740725f4.md), [verdicts](verdicts.md) | four runs under faults, and a verdict on each promise |
 | [audit-of-2f12a6f9](audit-of-2f12a6f9.md) | an independent record of the core under faults, among them nodes and links that half work |
+| [half-broken-runs](half-broken-runs.md) | runs of the checker after the fixes for those, and what is left open |
 | [fixes](fixes.md) | the fixes up to ff42fc08, as users saw them |
 | [separate-machines](separate-machines.md) | runs of earlier commits on 16 to 1,000 machines; [`results`](results) has the raw figures. The commits f32db99, 62a2222, c188dbd and fad3ac0 were squashed, and are not in the history |
 | [test-run](test-run.md) | tests side by side, on a bare machine, and thousands of times |

@@ -13,7 +13,7 @@ The checker's `work_goes_on` had broken in four runs on three nodes. The indepen
 
 - Once a run has lost half as many members as it began with, each keeps spares of the tiles of the member before it (`ptg/src/engine/spares.rs`). An heir asks every member what it holds, and fetches that.
 - The gang's first member tells the ledger whenever the oldest unfinished tile of the whole gang has moved on. Only later deaths count against the run. Work that kills its nodes cannot pass the tile that does so, and is still refused.
-- Work of a second or more that a death has made start over gets two nodes at least.
+- Work of a second or more that a death has made start over gets two nodes at least, even if it has lost one of them before.
 
 | Option | Verdict |
 |---|---|
@@ -27,7 +27,7 @@ Only the last was built. No message about a spare has to arrive, since any tile 
 Not every tile can be taken over. `Halo` and `Residual`, say, leave something on their node that later tasks read, so classes are listed one by one (`Class::is_self_contained`). For the same reason a spare is finished only after the heir's earlier tiles.
 Private tiles, which their node frees early, were left out at first. In the simulator a sparse factor then never ended, since each heir spent its life on the parts of sweeps that were long finished. They are now kept too.
 
-**What is left.** Nodes without memory to spare keep no spares. A gradient of 120,000 sites was saved after six replacements on nodes of 6 GiB, which came to hold 1.6 GB each. On nodes of 1,300 MiB it was refused after 34 in one run, and saved after 11 in another (`hangs/steady_replacement_of_full_nodes_keeps_an_evaluation_from_ending`). Spares on disk would mend that.
+**What is left.** On crowded cores, quick churn [still breaks `work_goes_on`](half-broken-runs.md). Nodes without memory to spare keep no spares. A gradient of 120,000 sites was saved after six replacements on nodes of 6 GiB, which came to hold 1.6 GB each. On nodes of 1,300 MiB it was refused after 34 in one run, and saved after 11 in another (`hangs/steady_replacement_of_full_nodes_keeps_an_evaluation_from_ending`). Spares on disk would mend that.
 
 An heir still prepares the dataset, and makes the unlisted tiles and a large panel's regions. The Kalman filter is one tile. A gang of unlike CPUs cannot be repaired, and one that was asked to have one node has nobody to keep spares.
 

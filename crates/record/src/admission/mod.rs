@@ -349,8 +349,10 @@ impl Claim {
         if let Some(failure) = roster.refusal(&job, &self.queue) {
             return Some(Decision::Refuse { place, failure });
         }
-        let without = cluster
-            .shun(&demand, |node| node.is_sick || self.queue.lost_before.contains(&(place.1, node.peer.id)));
+        let was_lost = |node: &Node| self.queue.lost_before.contains(&(place.1, node.peer.id));
+        let others = cluster.nodes.iter().filter(|node| !node.is_sick && !was_lost(node));
+        let would_be_alone = job.narrowest_that_lasts() > 1 && others.count() < 2;
+        let without = cluster.shun(&demand, |node| node.is_sick || was_lost(node) && !would_be_alone);
         let capacities = without.as_ref().unwrap_or(roster.present);
         let Widths { narrowest, roomy, ample, widest } = capacities.widths(&demand)?;
         let (share, useful) = (self.share.of_fit, job.want().useful);

@@ -102,6 +102,12 @@ fn long_work_that_a_death_has_made_start_over_gets_a_gang_that_can_be_repaired()
     let mut queues = Vec::from_iter((0..6).map(|fit| sized(fit, if fit == 1 { 0 } else { 20 }, 8, 24)));
     queues[..2].iter_mut().for_each(|queue| queue.jobs[0].restarts = 1);
     assert_eq!(widths(nodes(3), queues), [2, 1, 1, 1, 1, 1]);
+
+    // Even if that takes a node that it has lost before.
+    let mut queue = Queue { lost_before: vec![(0, 0)], ..sized(1, 20, 8, 24) };
+    queue.jobs[0].restarts = 1;
+    assert_eq!(gangs(nodes(3), vec![queue.clone()])[&1], [1, 2]);
+    assert_eq!(gangs(nodes(2), vec![queue])[&1], [0, 1]);
 }
 
 #[test]
