@@ -9,3 +9,5 @@
 **Fix.** All three listers make the one walk that docs/data.md states. It visits each real path once.
 
 **Test.** `tests/bugs/clients/a_linked_folder_is_read_twice.py`.
+
+**Left.** A hard link counts as a copy does, so its rows are read twice. Base R has no way to tell one.

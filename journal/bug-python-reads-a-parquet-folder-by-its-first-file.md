@@ -9,3 +9,5 @@
 **Fix.** Folders of plain Parquet go to the one reader. GeoParquet is read file by file, and mixed systems are refused.
 
 **Test.** `tests/bugs/clients/python_reads_a_parquet_folder_by_its_first_file.py`.
+
+**Left.** PyArrow still reads single Parquet files and GeoParquet, and names a folder's columns of moments from its first file.

@@ -255,6 +255,14 @@ Each change was read by someone who did not write it.
 |---|---|
 | `test_logs.py::test_a_fit_estimates_the_shift_with_its_error_interval_and_test` | The old one was wrong under REML: it demanded the maximum with the Jacobian of `n` rows for a density of `n - p` contrasts, which falls as `-p log(shift)` even for Gaussian values ([the bug](bug-surplus-jacobian.md)). The new one is as strict: the same data and limits, against dense algebra with `(n - p) / n` of the Jacobian. `loglik` is still held to the documented formula to 1e-8. Without REML nothing changed |
 
+## With the clients' one reading
+
+| Test | Change | Independent check |
+|---|---|---|
+| `a_northing_first_*` | `east, north` and `x, y` that are swapped must now be refused, in R too | None yet |
+| `r_fits_empty_cells_after_a_step_in_terra` | It demands the right cells, and not only a printed range. It passes at 555d46dc too | None yet |
+| `messy/` | `cholla_read()` may refuse a cell of over 4,096 bytes, since it uses every column. `relevel()` is not drawn for an ordered factor, which R itself refuses | None yet |
+
 ## With the reader's own process
 
 | Test | Change | Independent check |
