@@ -81,6 +81,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A former voter kept deleted fits](bug-former-voters-log.md)
 - [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
 - [Backup and restore mishandled their folders](bug-backups-folders.md)
+- [A snapshot that changed in memory could spread to other voters](bug-unchecked-snapshot.md)
 - [A recovery erased files that had survived](bug-recovery-erases-files.md)
 - [Commands destroyed files that they were not told to](bug-commands-destroy-other-files.md)
 - [One old disk erased the saved results on every node](bug-old-sole-voter.md)
@@ -191,7 +192,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Newton's method gave up on a ridge that bends](bug-bent-ridge.md)
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 - [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
-- [A fit ends on the least smoothness, a little below a higher point (open)](bug-least-smoothness.md)
+- [A fit ended on the least smoothness, below a higher point](bug-least-smoothness.md)
 - [A test of `nugget=0` was withheld (open)](bug-hypothesis-out-of-reach.md)
 
 ### Files and formulas
@@ -237,6 +238,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)
 - [A long queue of fits made the leader leave office](bug-long-queue-of-fits.md)
 - [A test demanded all sixteen nodes of a busy machine](bug-fifteen-of-sixteen.md)
+- [A former voter on a slow link never got its vote back](bug-slow-newcomer.md)
 - [A message that was too long was dropped, and asked for again for ever](bug-long-messages.md)
 - [Sound nodes were evicted, because heartbeats waited for arithmetic](bug-frozen-heartbeats.md)
 - [A sick node was never counted as lost](bug-sick-nodes.md)
@@ -329,6 +331,21 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Polygons change the size of a GeoTIFF's cells](bug-polygons-change-the-size-of-a-geotiffs-cells.md)
 - [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
 - [A Parquet file's zone is forgotten](bug-a-parquet-files-zone-is-forgotten.md)
+- [A local time gets the effect of another hour](bug-a-local-time-gets-the-effect-of-another-hour.md)
+- [A new site passes for units or for an empty row](bug-a-new-site-passes-for-units-or-an-empty-row.md)
+- [Doubtful rows, numbers and tables are fitted](bug-doubtful-rows-numbers-and-tables-are-fitted.md)
+- [A new site without coordinates still vanishes](bug-a-new-site-without-coordinates-still-vanishes.md)
+- [A period of local days gains a day when summer time ends](bug-a-period-of-local-days-gains-a-day-when-summer-time-ends.md)
+- [A word in an unused column gets a sound table refused](bug-a-word-in-an-unused-column-gets-a-sound-table-refused.md)
+- [A decimal comma multiplies a frame's numbers beside text](bug-decimal-comma-multiplies-a-frames-numbers-beside-text.md)
+- [Newer projected systems are refused](bug-newer-projected-systems-are-refused.md)
+- [One gap among ids lets a commented row be fitted](bug-one-gap-among-ids-lets-a-commented-row-be-fitted.md)
+- [Python forgets the zone of moments that are objects](bug-python-forgets-the-zone-of-moments-that-are-objects.md)
+- [Subtotals, and totals of two words, are fitted](bug-subtotals-and-totals-of-two-words-are-fitted.md)
+- [Thin spaces make a covariate a factor](bug-thin-spaces-make-a-covariate-a-factor.md)
+- [Three codes beside one negative reading are fitted](bug-three-codes-beside-one-negative-reading-are-fitted.md)
+- [Uneven spans of time are read as offsets](bug-uneven-spans-of-time-are-read-as-offsets.md)
+- [One wild negative value is taken for a code](bug-one-wild-negative-value-is-taken-for-a-code.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A file name in Latin-1 crashes the shell](bug-a-file-name-in-latin1-crashes-the-shell.md)
 - [A linked folder is read twice](bug-a-linked-folder-is-read-twice.md)
@@ -365,6 +382,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A broken errand panics a thread](bug-broken-errands.md)
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)
+- [R's forked workers took each other's answers after a recovery](bug-forked-r-workers.md)
+- [A fold blamed a repeated site on other rows](bug-rows-of-a-fold.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
@@ -385,3 +404,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
 - [No test noticed a missing term of the bound](bug-untested-terms.md)
+- [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
+- [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
+- [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
