@@ -12,7 +12,8 @@ Beside the ordering, the fullest fetched:
 | 35 | the cells seen across gaps, as every node does |
 | 31 | boxes of the first level, each of which fetches its whole chunk, as on every node |
 
-**Fix.** The far field looks only into the region that it cuts. Its pairs are the same.
+**Fix.** The far field looks only into the region that it cuts. In one run of each build, the answer had the same bits, and the fullest node held 406,000 sites, not 541,000.
+But the highest peak only fell from 1,076 MiB to 1,059. No test shows this change, since it takes that many nodes.
 
 Admission allowed 260 times the root of the sites beyond a node's share, but at most 400,000. Without that cap it is 2.6 million at a hundred million sites, which is what the fullest node had. So the cap is gone, and `plan` goes by the same figure.
 It asks for 603 machines of 4 GiB, not 404.
