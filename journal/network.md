@@ -69,7 +69,7 @@ At a condition of 1e12 the bound itself is that large, at every row. A missing p
 - The filter uses one core, and reports no progress within a task. Its products could be cut into tiles by strips of the state, from about 300 stations.
 - `nugget_by` without times is a panel of one visit. Beyond 2,000 sites, or with `nested` or `spacetime`, it needs a noise by site that depends on the parameters, and its derivative.
 - A region's draws are all held at once, so the annual map gets 27. Reducing each batch would allow 200, in seven times as long.
-- There is no last resort in double-double, and leaving out whole sites charges no rounding.
+- There is no last resort in double-double, and leaving out whole sites charges no rounding. Against 50 digits, on 136 panels of 40 rows with nuggets down to 1e-13 and effects up to 1e6, its means were within 2e-5 standard errors, and its variances within 2e-5 of themselves. Another 14 were refused.
 - Lemma 53 needs a real nugget. One panel of 48,000 rows, with times that nearly coincide and values that misfit, got a bound of 8.6e-8 at a nugget of 1e-7, and was refused.
 
 ## Large panels

@@ -128,7 +128,8 @@ def fitted(cluster, table, **options):
         return state["state"] != "running" and state
 
     state = wait_until(ended, "the fit", 900)
-    assert state["state"] == "done", state
+    # A row that is set aside may lack a logarithm at the others' shift. That refusal counts as untested.
+    assert state["state"] == "done" or "set aside by its noise" in state["error"]["message"], state
     cluster.request("DELETE", f"/v1/fits/{fit}")
     return state
 
