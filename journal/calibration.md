@@ -4,3 +4,65 @@
 [A true shift was rejected in every dataset](bug-surplus-jacobian.md) while all of them passed.
 
 **Method.** `tests/calibration.py` draws data from a model, fits or screens them with that model on a real node, and counts events.
+`tests/test_calibration.py` is its quick form in CI.
+
+## Tests at 5%, and intervals at 95%
+
+Of 3,300 true hypotheses, 3.5% were rejected, and 3.5% of the intervals missed. No scene is above 5% by more than chance. The seeds start at 50,000. The smoothness was fixed at the truth.
+
+| Scene | Datasets | Rejected | Interval too low | Too high | No upper end |
+|---|---|---|---|---|---|
+| `bivariate` | 100 | 6 | 3 | 3 | 29 |
+| `effects` | 100 | 6 | 6 | 1 | 0 |
+| `effects_reml` | 100 | 5 | 5 | 1 | 0 |
+| `logs_range` | 100 | 4 | 1 | 3 | 0 |
+| `nested` | 100 | 4 | 1 | 0 | 70 |
+| `network` | 100 | 5 | 3 | 2 | 0 |
+| `no_effects` | 100 | 2 | 0 | 1 | 0 |
+| `nugget_reml` | 200 | 8 | 4 | 4 | 0 |
+| `nugget_terms` | 200 | 5 | 3 | 2 | 0 |
+| `nuggets` | 100 | 3 | 2 | 1 | 0 |
+| `range` | 200 | 9 | 7 | 2 | 1 |
+| `range_noise` | 200 | 7 | 6 | 1 | 10 |
+| `range_reml` | 200 | 8 | 2 | 6 | 2 |
+| `ratio` | 100 | 3 | 2 | 1 | 0 |
+| `replicates` | 100 | 4 | 2 | 2 | 0 |
+| `separable` | 100 | 4 | 4 | 0 | 0 |
+| `shift` | 100 | 3 | 1 | 2 | 0 |
+| `shift_aside` | 100 | 2 | 2 | 0 | 2 |
+| `shift_aside_reml` | 100 | 2 | 2 | 0 | 2 |
+| `shift_noise` | 100 | 1 | 0 | 1 | 0 |
+| `shift_reml` | 100 | 3 | 1 | 2 | 0 |
+| `shift_separable_reml` | 100 | 4 | 4 | 0 | 0 |
+| `shift_skewed_1` | 100 | 4 | 4 | 0 | 0 |
+| `shift_skewed_2` | 100 | 4 | 4 | 0 | 0 |
+| `shift_skewed_4` | 100 | 0 | 0 | 0 | 0 |
+| `shift_skewed_4_few` | 100 | 1 | 1 | 0 | 0 |
+| `shift_terms` | 100 | 4 | 1 | 3 | 0 |
+| `spacetime` | 100 | 6 | 6 | 0 | 23 |
+
+Where the logarithms vary by 4, the [allowance for the pole](bug-shift-near-its-pole.md) is too generous: 1 rejection in 200.
+In each scene with rows set aside under logarithms, two fits were refused, since such a row had no logarithm at the others' shift.
+
+## Peaks of panels
+
+Each panel was fitted as drawn, shuffled in other units, and from the truth. Of 240 `network` panels and 100 `separable` ones, all converged, and no fit was over 0.1 from either of the other two.
+Forty networks are from seed 1,000, and the rest from 50,000; a run of 300 was stopped after 200. They have 15 to 150 stations, so the method for large panels was not tried.
+
+## Screenings
+
+From seed 60,000, with 100 networks of each shape, clean and with one planted fault. One row in 16,000 would be 11, 92 and 13.
+
+| Stations x times | Sound rows flagged | Networks with a sound stretch flagged | Faulty rows missed | Flagged beside the fault |
+|---|---|---|---|---|
+| 30 x 60 | 6 | 0 | 0 of 1,028 | 1 |
+| 40 x 365 | 86 | 0 | 0 of 2,982 | 1 |
+| 100 x 20 | 17 | 0 | 0 of 342 | 0 |
+
+## What is left
+
+- Under a model that is a little off, one of 45 screenings missed a fault that had most of a short series. Its predictions there were 7 standard errors from the sound values.
+- A panel of 2,100 stations with one nearly empty hour is refused as `inaccurate` at its true parameters, with the advice to drop that hour. Its fit was stopped unfinished after several minutes.
+- Three values of 9.97e36 with a noise of 1e60 were said to keep a fit from converging. Four such fits converged to the estimates without those rows.
+- Nothing was changed in [leave-one-out's infinite variances](bug-huge-variance-left-out.md), the [gradient's bound](bug-rounding-of-a-gradients-sums.md), or [maps of values that are far too large](checks-of-the-numbers.md).
+- `bench/screening.py` was not run again, so the [figures on PM10](screening.md#measured) are those of the first design.
