@@ -13,3 +13,4 @@ We did not count these files and evict them instead. Sixteen evaluations that ar
 **Cost.** A stored copy that is read by name can be erased under its reader. That counts as damage, so another copy is fetched.
 
 **Tests.** In `tests/bugs/memory`: `short_parts_take_a_node_beyond_its_memory`, `typed_forms_fill_a_nodes_memory_and_all_evaluations_fail` and `idle_datasets_in_parts_use_up_a_nodes_open_files`.
+`a_gang_has_more_parts_than_open_files` covers the reading by name between nodes. 555d46dc passes it too.
