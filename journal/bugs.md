@@ -331,6 +331,21 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Polygons change the size of a GeoTIFF's cells](bug-polygons-change-the-size-of-a-geotiffs-cells.md)
 - [Regions beside a map ignore the number of draws](bug-regions-beside-a-map-ignore-the-number-of-draws.md)
 - [A Parquet file's zone is forgotten](bug-a-parquet-files-zone-is-forgotten.md)
+- [A local time gets the effect of another hour](bug-a-local-time-gets-the-effect-of-another-hour.md)
+- [A new site passes for units or for an empty row](bug-a-new-site-passes-for-units-or-an-empty-row.md)
+- [Doubtful rows, numbers and tables are fitted](bug-doubtful-rows-numbers-and-tables-are-fitted.md)
+- [A new site without coordinates still vanishes](bug-a-new-site-without-coordinates-still-vanishes.md)
+- [A period of local days gains a day when summer time ends](bug-a-period-of-local-days-gains-a-day-when-summer-time-ends.md)
+- [A word in an unused column gets a sound table refused](bug-a-word-in-an-unused-column-gets-a-sound-table-refused.md)
+- [A decimal comma multiplies a frame's numbers beside text](bug-decimal-comma-multiplies-a-frames-numbers-beside-text.md)
+- [Newer projected systems are refused](bug-newer-projected-systems-are-refused.md)
+- [One gap among ids lets a commented row be fitted](bug-one-gap-among-ids-lets-a-commented-row-be-fitted.md)
+- [Python forgets the zone of moments that are objects](bug-python-forgets-the-zone-of-moments-that-are-objects.md)
+- [Subtotals, and totals of two words, are fitted](bug-subtotals-and-totals-of-two-words-are-fitted.md)
+- [Thin spaces make a covariate a factor](bug-thin-spaces-make-a-covariate-a-factor.md)
+- [Three codes beside one negative reading are fitted](bug-three-codes-beside-one-negative-reading-are-fitted.md)
+- [Uneven spans of time are read as offsets](bug-uneven-spans-of-time-are-read-as-offsets.md)
+- [One wild negative value is taken for a code](bug-one-wild-negative-value-is-taken-for-a-code.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A file name in Latin-1 crashes the shell](bug-a-file-name-in-latin1-crashes-the-shell.md)
 - [A linked folder is read twice](bug-a-linked-folder-is-read-twice.md)
@@ -368,6 +383,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)
 - [R's forked workers took each other's answers after a recovery](bug-forked-r-workers.md)
+- [A fold blamed a repeated site on other rows](bug-rows-of-a-fold.md)
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
