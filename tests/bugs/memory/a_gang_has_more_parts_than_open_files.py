@@ -1,4 +1,4 @@
-"""A gang evaluates a dataset that has more long parts than a node may have files open, and some members must fetch them.
+"""A gang evaluates a dataset that has more long parts than a node may have files open, and members must fetch them.
 
 A right program gives the answer of the same rows in one file, and leaves no file behind once both are deleted.
 """
