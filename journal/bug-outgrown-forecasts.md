@@ -20,7 +20,9 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 
 ## What is open
 
-- `tests/tight_nodes.py` draws requests for nodes that only just admit them. Its seed 212, a nested model with the effects of 100 groups on 20,000 sites, is planned for 664 MiB, and is stopped there. So it is by 555d46dc.
+- `tests/tight_nodes.py` draws requests for nodes that only just admit them. It has had 97 draws, all on one node, and none passed `--memory` or outlived its cancellation.
+  Of those, 18 were cancelled after 20 s of processor time, 8 were invalid and 6 fitted no node that it tried. It does not check that what `plan` refuses is refused.
+- Its seed 212, a nested model with the effects of 100 groups on 20,000 sites, is planned for 664 MiB, and is stopped there. So it is by 555d46dc.
   We have not found which term the forecast lacks. The case is `tests/bugs/memory/effects_of_a_hundred_groups_outgrow_their_plan.py`.
 - Three kinds of thread have no watch: those of Vecchia's approximation, those that make records of a stored form for other members, and the tasks that add up sums. The second also start before the run's reservation has come.
 - A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
