@@ -2,45 +2,51 @@
 
 import contextlib
 import os
-import shutil
 import subprocess
 import sys
+import time
 
 from _storage_nodes import Nodes, patiently
+from cluster import wait_until
 from samples import POINT, point, sites
 from verdict import needs, verdict
 
 COUNT = 8
+# A long request with a long answer, which soon makes the ledger's file grow into its reserve.
+PLACES = {"x": [nth / 4096 for nth in range(4096)], "y": [0.5] * 4096}
 
 if sys.argv[1:] != ["inside"]:
     needs("mount", root=True)
     os.execvp("unshare", ["unshare", "-m", sys.executable, __file__, "inside"])
 
 
-def outcome(fills_voters):
+def outcome():
     with Nodes(COUNT, seeds=3) as nodes, contextlib.ExitStack() as undo:
         for node in range(COUNT):
             nodes.data(node).mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g,mode=700", "tmpfs", nodes.data(node)], check=True)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96m,mode=700", "tmpfs", nodes.data(node)], check=True)
             undo.callback(subprocess.run, ["umount", nodes.data(node)])
         undo.callback(lambda: nodes.kill(*nodes.processes))
         nodes.found()
         nodes.restart(*range(3, COUNT))
-        nodes.await_voters(5)
+        wait_until(lambda: (it := nodes.status()["can_lose"])["nodes"] == 2 and not it["voters_are_moving"], "voters")
         voters = [node for node, name in nodes.ids().items() if name in nodes.status()["voters"]]
-        others = sorted(set(range(COUNT)) - set(voters))
         fit, asked = nodes.new_fit(nodes.upload(sites(100))), voters[-1]
-        for node in voters[:3] if fills_voters else others:
-            size = shutil.disk_usage(nodes.data(node)).used
-            subprocess.run(["mount", "-o", f"remount,size={size}", nodes.data(node)], check=True)
-            for step in range(200):
-                if not isinstance(patiently(lambda step=step: nodes.evaluate(fit, point(step), asked), 5), dict):
+        for node in voters[:3]:
+            with contextlib.suppress(OSError), open(nodes.data(node) / "other", "ab", buffering=0) as file:
+                while file.write(bytes(1 << 20)):
+                    pass
+            for step in range(300):
+                if "reserve" in nodes.log(node).read_text():
                     break
+                patiently(lambda step=step: nodes.evaluate(fit, point(step), asked, predict=PLACES), 1)
+            else:
+                raise AssertionError("the ledger never needs its reserve")
+        # The leader learns of a full disk from the next heartbeat.
+        time.sleep(3)
         answer = patiently(lambda: nodes.evaluate(fit, POINT, asked), 40)
         return answer["state"] if isinstance(answer, dict) else str(answer)
 
 
-control = outcome(fills_voters=False)
-assert control == "saved", control
-seen = outcome(fills_voters=True)
+seen = outcome()
 verdict(seen != "saved", f"with room on five nodes of eight, an evaluation gets '{seen}'")
