@@ -124,7 +124,7 @@ fn times_within(
     step: Option<f64>,
     own: &[f64],
 ) -> Result<Vec<f64>, Error> {
-    let (origin, step, slack) = match (step, Lattice::through(&own)) {
+    let (origin, step, slack) = match (step, Lattice::through(own)) {
         (Some(step), _) if step > 0.0 && step.is_finite() => (first, step, ROUNDING),
         (Some(_), _) => return Err(invalid("--step must be above 0")),
         (None, Some(it)) if own.iter().all(|&time| it.is_near(time, ROUNDING)) => {
