@@ -20,3 +20,28 @@ Choosing the axis by quantiles was not built: it would mix parallel roads in eve
 
 **Tests.** `one_remote_site_gets_a_large_dataset_refused` and `towns_with_districts_fall_back_on_the_whole_factor` in `tests/bugs/numbers`; `tests/test_layouts.py`; and one for each cause, in `neighbours.rs` and `bisection.rs` of `crates/geometry/src/order`.
 The check is unchanged.
+
+**Cost.** None that we could see. A first evaluation of 100,000 uniform sites took 8.0, 8.8 and 8.9 core-seconds before, and 7.1, 8.7 and 8.8 after, alternately on a busy machine. The last digits of answers change.
+
+## What was run
+
+| Search | Result |
+|---|---|
+| `layouts.py --seed 0 --count 200 --sites 20000 60000`, whose first 60 guided the mend | all answered at the first attempt |
+| `layouts.py --seed 1000 --count 200`, of up to 400,000 sites | all answered; seed 1125 took a second attempt, for memory |
+| `layouts.py --seed 5000 --count 8 --sites 82000 160000 --nodes 5` | all answered at the first attempt |
+| one evaluation of 800,000 sites with two remote ones, on a node of 4 GiB | answered at the first attempt |
+| `search.py --sites 600`, 1,536 problems | none over its bound |
+| `full_size.py rings grid --sites 90000` | off by 1.6e-11 and 4.6e-12, under bounds of 1e-9 |
+| `search.py` on rings of up to 9,000 sites by the multiscale method, seed 4257765424 | none of 68 over its bound |
+
+The first, second and fourth came before the points had their own record, which chooses the same neighbours.
+
+## Not done
+
+- The search on rings was stopped after seven minutes on three shared cores, while it waited for its 69th problem. We do not know whether that was slow or hung. `search.py` also still cancels large problems that give way.
+- No fit of 800,000 sites was run, and no gang of more than five nodes. Cells now have more neighbours beside gaps, so a wide gang may be sent more.
+- Four million sites on the sphere were not tried again, and have no test.
+- No new attempt was made at [draws with next to no nugget](bug-large-smooth-maps.md), [strong trends](bug-endless-range.md), [ill-conditioned hypotheses](bug-hypothesis-out-of-reach.md) or [terms on flagged rows](bug-fewer-sound-rows-than-terms.md).
+  Each needs more of the arithmetic in double-double, and keeps its test that is expected to fail.
+- Five small predictions were once seen to be `inaccurate` by the multiscale method and answered by the whole factor. That was not looked into.
