@@ -1,5 +1,7 @@
 //! What the first pass notes of a column: all that its meaning depends on, and the cells that a refusal may name.
 
+use std::borrow::Cow;
+
 use indexmap::IndexMap;
 
 use crate::cells::gaps::Gaps;
@@ -165,7 +167,7 @@ impl<'a> Census<'a> {
             }
             self.latest.push(number);
             if if matches!(content, Content::Number(_)) { self.spells.0 } else { self.spells.1 } {
-                let text = cell.spelt();
+                let text = self.spelt(cell);
                 let known = self.spellings.get_index_of(&*text);
                 let place =
                     known.unwrap_or_else(|| self.spellings.insert_full(text.into(), part.place(index)).0);
@@ -174,6 +176,21 @@ impl<'a> Census<'a> {
         });
         if self.may_overflow && self.word.is_none() && self.spellings.len() > MOST_EVIDENT {
             (self.has_overflowed, self.spells) = (true, (false, false));
+        }
+    }
+
+    /// A cell among the `spellings`. One that has no use yet may come back as text, so a stored 1.125 is spelt `1.1250`,
+    /// whose point cannot part thousands.
+    pub fn spelt<'c>(&self, cell: Cell<'c>) -> Cow<'c, str> {
+        match cell {
+            Cell::Stored(digits)
+                if self.wanted.uses == [Use::Evident]
+                    && let [Some(one), Some(other)] = numbers::readings(digits)
+                    && one != other =>
+            {
+                format!("{digits}0").into()
+            }
+            _ => cell.spelt(),
         }
     }
 

@@ -59,7 +59,7 @@ impl Conversion {
 
     fn of(&self, cell: Cell, census: &Census, gaps: &Gaps) -> Option<f64> {
         if let Self::Labels(codes) = self {
-            return Some(codes[census.spellings.get_index_of(&*cell.spelt())?]);
+            return Some(codes[census.spellings.get_index_of(&*census.spelt(cell))?]);
         }
         match (self, Content::of(cell, gaps)) {
             (_, Content::Gap) => Some(f64::NAN),
