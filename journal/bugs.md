@@ -347,6 +347,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Uneven spans of time are read as offsets](bug-uneven-spans-of-time-are-read-as-offsets.md)
 - [One wild negative value is taken for a code](bug-one-wild-negative-value-is-taken-for-a-code.md)
 - [A sheet's numbers become text in a frame of R](bug-a-sheets-numbers-become-text-in-a-frame-of-r.md)
+- [A row of sums without a name is fitted](bug-a-row-of-sums-without-a-name-is-fitted.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A file name in Latin-1 crashes the shell](bug-a-file-name-in-latin1-crashes-the-shell.md)
 - [A linked folder is read twice](bug-a-linked-folder-is-read-twice.md)
