@@ -35,7 +35,7 @@ def backed_up(tmp_path_factory):
         assert "only an operator" in cholla(*backup, env={"CHOLLA_TOKEN": ann["token"]}).stderr
         assert printed(*backup, env={"CHOLLA_TOKEN": cluster.token}) == {"fits": 7, "files": 8}
         assert "not an empty folder" in cholla(*backup, env={"CHOLLA_TOKEN": cluster.token}).stderr
-        assert not list(cluster.directory.glob("node-*/backup.part"))
+        assert not list(cluster.directory.glob("node-*/backup*")) + list(cluster.directory.glob("node-*/.tmp*"))
     shutil.rmtree(folder / "cluster")
     assert [path.name for path in folder.iterdir()] == ["backup"]
     return {"backup": folder / "backup", "histories": histories, "busy": busy, "own": own, "ann": ann, "bob": bob}

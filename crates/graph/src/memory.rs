@@ -29,11 +29,19 @@ pub struct Ceiling {
     pub release: fn(),
     /// An attempt that was admitted with less than this, and has less, is too small to blame, and is let finish.
     pub least_blamed: u64,
+    /// Whether tasks also [glance](watch::glance) at it. That goes by the clock, so a simulation would not repeat.
+    pub is_glanced_at: bool,
 }
 
 impl Ceiling {
     /// For a process that is not watched.
-    pub const NONE: Self = Self { bytes: u64::MAX, resident: || 0, release: || (), least_blamed: u64::MAX };
+    pub const NONE: Self = Self {
+        bytes: u64::MAX,
+        resident: || 0,
+        release: || (),
+        least_blamed: u64::MAX,
+        is_glanced_at: false,
+    };
 }
 
 /// A node's memory for the factors of all its evaluations, and for the workspaces that they share.
@@ -208,7 +216,10 @@ impl Allowance {
     /// Runs a task, which is stopped if the node reaches its ceiling while the task keeps more. Then all of the attempt is.
     pub fn watching<T>(self: &Arc<Self>, task: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
         WATCHED.set(Some(self.clone()));
-        let watched = || watch::unless_outgrown(|| watch::under(Some(self.clone()), task));
+        // A glance cannot evict, so it would stop an attempt that has a cache and can go on.
+        let may_glance = self.pool.ceiling.is_glanced_at && self.cache.get().is_none();
+        let own = may_glance.then(|| self.clone() as Arc<dyn Watch>);
+        let watched = || watch::unless_outgrown(|| watch::under(own, task));
         let task = || watched().unwrap_or_else(|| Err(*self.stopped.get_or_init(|| Failure::Memory)));
         let outcome = catch_unwind(AssertUnwindSafe(|| self.check().and_then(|()| task())));
         WATCHED.set(None);
@@ -317,8 +328,13 @@ mod tests {
     #[test]
     fn the_largest_attempt_is_blamed_and_all_stay_stopped() {
         static RESIDENT: AtomicU64 = AtomicU64::new(2);
-        let ceiling =
-            Ceiling { bytes: 1, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed: 0 };
+        let ceiling = Ceiling {
+            bytes: 1,
+            resident: || RESIDENT.load(Relaxed),
+            release: || (),
+            least_blamed: 0,
+            ..Ceiling::NONE
+        };
         let pool = Pool::new(100, 1, ceiling);
         let [small, large] = [10, 20].map(|bytes| {
             let allowance = Allowance::new(pool.clone(), bytes);
@@ -343,8 +359,13 @@ mod tests {
     #[test]
     fn an_attempt_within_its_promise_outlasts_a_smaller_one_that_is_beyond_its_own() {
         static RESIDENT: AtomicU64 = AtomicU64::new(1_601);
-        let ceiling =
-            Ceiling { bytes: 1_600, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed: 0 };
+        let ceiling = Ceiling {
+            bytes: 1_600,
+            resident: || RESIDENT.load(Relaxed),
+            release: || (),
+            least_blamed: 0,
+            ..Ceiling::NONE
+        };
         let pool = Pool::new(1_000, 1, ceiling);
         let [modest, greedy] = [600, 100].map(|admitted| Allowance::new(pool.clone(), admitted));
         assert_eq!([modest.take(500), greedy.take(200)], [Ok(()); 2]);
@@ -357,7 +378,13 @@ mod tests {
     fn a_task_that_keeps_more_and_more_is_stopped_at_the_ceiling_however_little_it_was_promised() {
         static RESIDENT: AtomicU64 = AtomicU64::new(0);
         let (bytes, least_blamed) = (100 << 20, 10 << 20);
-        let ceiling = Ceiling { bytes, resident: || RESIDENT.load(Relaxed), release: || (), least_blamed };
+        let ceiling = Ceiling {
+            bytes,
+            resident: || RESIDENT.load(Relaxed),
+            release: || (),
+            least_blamed,
+            ..Ceiling::NONE
+        };
         let allowance = Allowance::new(Pool::new(bytes, 1, ceiling), 1);
         let outcome = allowance.watching(|| {
             for _ in 0..200_000 {

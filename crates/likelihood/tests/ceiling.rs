@@ -57,7 +57,7 @@ fn may_be_stopped_anywhere(problem: &Problem, attempt: &Attempt, schedules: u64)
     let schedules = std::env::var("CHOLLA_STOPS").map_or(schedules, |count| count.parse().unwrap());
     let mut stopped = 0;
     for nodes in [2, 3, 7] {
-        let ceiling = Ceiling { bytes: 0, resident, release: || (), least_blamed: 0 };
+        let ceiling = Ceiling { bytes: 0, resident, release: || (), least_blamed: 0, ..Ceiling::NONE };
         let mut trial = Trial { ceiling, ..Trial::on(nodes) };
         FULL_AT.set(u64::MAX);
         let (Verdict::Answer(calm), measures) = trial.run(problem, attempt.clone(), ()).unwrap() else {
@@ -107,8 +107,10 @@ fn the_multiscale_method() {
 fn a_full_node_that_can_evict_pairs_goes_on_and_gives_the_same_answer() {
     let request = Request { gradient: vec![0, 1, 2, 3], ..Request::at(Case::Cities.model()) };
     let (problem, attempt) = (problem(Case::Cities, 1_530), multiscale(request, 2, 24));
-    let trial =
-        Trial { ceiling: Ceiling { bytes: 0, resident, release: || (), least_blamed: 0 }, ..Trial::on(3) };
+    let trial = Trial {
+        ceiling: Ceiling { bytes: 0, resident, release: || (), least_blamed: 0, ..Ceiling::NONE },
+        ..Trial::on(3)
+    };
     let (Verdict::Answer(calm), looks) = run(&trial, &problem, &attempt, u64::MAX).unwrap() else {
         panic!("no answer")
     };

@@ -136,8 +136,13 @@ fn the_ceiling_stops_a_large_attempt_unless_the_allocator_can_release_enough() {
     static RESIDENT: AtomicU64 = AtomicU64::new(0);
     let settle = |mode, admitted, release| {
         RESIDENT.store(1_001, Relaxed);
-        let ceiling =
-            Ceiling { bytes: 1_000, resident: || RESIDENT.load(Relaxed), release, least_blamed: 1 << 30 };
+        let ceiling = Ceiling {
+            bytes: 1_000,
+            resident: || RESIDENT.load(Relaxed),
+            release,
+            least_blamed: 1 << 30,
+            ..Ceiling::NONE
+        };
         let trial = Trial { admitted, ceiling, ..Trial::on(2) };
         trial.settle(&problem(Case::Medium, 500), attempt(Case::Medium.model(), mode, 32))
     };

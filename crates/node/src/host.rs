@@ -57,6 +57,7 @@ pub fn ceiling(budget: &Budget, capacity: u64) -> Ceiling {
         release: || release(true),
         // When the node is full, one of its runs has at least this share. What fits in the small lane is never to blame.
         least_blamed: (capacity.min(bytes) / ledger::MOST_RUNS_PER_NODE as u64).max(lane + 1),
+        is_glanced_at: true,
     }
 }
 

@@ -133,7 +133,13 @@ mod tests {
     /// Only what the larger block took beyond the smaller one was held against the ceiling.
     #[test]
     fn the_largest_block_is_not_made_beyond_the_ceiling() {
-        let ceiling = Ceiling { bytes: 336 << 20, resident: || 60 << 20, release: || (), least_blamed: 0 };
+        let ceiling = Ceiling {
+            bytes: 336 << 20,
+            resident: || 60 << 20,
+            release: || (),
+            least_blamed: 0,
+            ..Ceiling::NONE
+        };
         let outcome = |megabytes: &[usize]| {
             Allowance::new(Pool::new(ceiling.bytes, 1, ceiling), 1).watching(|| {
                 megabytes.iter().for_each(|block| (ROOM.before_taking)(block << 20));
