@@ -37,10 +37,17 @@ joined_labels <- function(expression) {
 with_clock <- function(marks, columns) {
   time <- marks[["time"]][[2]]
   parts <- all.vars(time)
-  if (length(parts) < 2 || !all(all.names(time) %in% c(parts, "+")) || sum(parts %in% columns) < 2) return(marks)
+  has_units <- any(c("*", "/", "as.difftime") %in% all.names(time))
+  if (has_units || columns_added(time, columns) < 2 || length(parts) < 2) return(marks)
   if (!all(vapply(as.list(time), is.name, NA))) invalid("`time` takes a date and a time of day; put any arithmetic in I()")
   marks$time <- stats::reformulate(sprintf("`%s,%s`", parts[1], parts[2]), env = baseenv())
   marks
+}
+
+# How many parts of a sum come from the `columns`.
+columns_added <- function(expression, columns) {
+  if (!is_call_to(expression, "+") && !is_call_to(expression, "(")) return(any(all.vars(expression) %in% columns))
+  sum(vapply(as.list(expression)[-1], columns_added, 0, columns))
 }
 
 # One label from several columns. Numbers keep all their digits, and moments are in UTC, whose clock never goes back.
