@@ -108,6 +108,8 @@ class Model:
 
     # The user's whole table and the row of it that each value is from. It is neither saved nor pickled.
     _table: tuple[Source, NDArray[np.intp]] | None = None
+    # Those rows alone, for two pollutants. They are pickled, but not saved.
+    _pair_rows: NDArray[np.intp] | None = None
     # Whether the rows' index is the user's own.
     _is_indexed = False
 
@@ -170,6 +172,7 @@ class Model:
             prepared, kept, dropped = prepare(source, terms, marks, drop_missing, pair, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
+        self._pair_rows = kept if marks.pollutant else None
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
         further = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame))}
@@ -644,9 +647,9 @@ class Model:
                 layers.check_layout(groups, self._table[0].raster, self._table[0].is_transposed)
             labels = cells_at(groups, self._data.sites, self._data.axes.has_roles) if is_raster else groups
             if self._data.marks.pollutant and not is_raster:
-                if self._table is None:
+                if self._pair_rows is None:
                     raise errors.InvalidInput("a saved model of two pollutants cannot match labels with its rows; make the model again")
-                return pollutants.by_value(labels, self._data.sites.index, self._table[1], self._is_indexed, self.dropped)
+                return pollutants.by_value(labels, self._data.sites.index, self._pair_rows, self._is_indexed, self.dropped)
             return by_row(labels, self._data.sites.index, self._is_indexed, self.dropped)
         if self._table is None:
             if groups not in self._data.frame:
