@@ -405,3 +405,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Python minds the case of a header in a GeoParquet folder](bug-python-minds-the-case-of-a-header-in-a-geoparquet-folder.md)
 - [R adds hours as days to a date that is converted](bug-r-adds-hours-as-days-to-a-date-that-is-converted.md)
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
+- [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)

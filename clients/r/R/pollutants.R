@@ -24,7 +24,7 @@ stack_pollutants <- function(formula, data, marks) {
   own <- stats::delete.response(stats::terms(formula))
   pair <- list(labels = labels, terms = own, formula = formula, rows = nrow(data))
   formula[[2]] <- quote(value)
-  for (term in further_terms(own)) formula[[3]] <- call("+", formula[[3]], str2lang(term))
+  for (term in further_calls(own)) formula[[3]] <- call("+", formula[[3]], term)
   list(formula = formula, data = long, marks = marks, rows = unlist(rows), pair = pair)
 }
 
@@ -60,6 +60,15 @@ unstacked <- function(model) {
 }
 
 further_terms <- function(terms) c(if (attr(terms, "intercept")) "pollutant", sprintf("%s:pollutant", labels(terms)))
+
+# Those terms for a formula. Their labels lack brackets, so `soil == "clay":pollutant` cannot be parsed again.
+further_calls <- function(terms) {
+  variables <- as.list(attr(terms, "variables"))[-1]
+  crossed <- function(nth) {
+    Reduce(function(left, right) call(":", left, right), c(variables[attr(terms, "factors")[, nth] > 0], quote(pollutant)))
+  }
+  c(if (attr(terms, "intercept")) quote(pollutant), lapply(seq_along(labels(terms)), crossed))
+}
 
 # The columns of the mean. The second of a `pair` of pollutants gets each of the first one's again.
 # R's own coding of those interactions would depend on the order of the terms.
