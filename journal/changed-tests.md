@@ -259,9 +259,9 @@ Each change was read by someone who did not write it.
 
 | Test | Change | Independent check |
 |---|---|---|
-| `a_northing_first_*` | `east, north` and `x, y` that are swapped must now be refused, in R too | None yet |
-| `r_fits_empty_cells_after_a_step_in_terra` | It demands the right cells, and not only a printed range. It passes at 555d46dc too | None yet |
-| `messy/` | `cholla_read()` may refuse a cell of over 4,096 bytes, since it uses every column. `relevel()` is not drawn for an ordered factor, which R itself refuses | None yet |
+| `a_northing_first_*` | `east, north` and `x, y` that are swapped must now be refused, in R too | Stricter |
+| `r_fits_empty_cells_after_a_step_in_terra` | It demands the right cells, and not only a printed range. It passes at 555d46dc too | Stricter |
+| `messy/` | `cholla_read()` may refuse a cell of over 4,096 bytes, since it uses every column. `relevel()` is not drawn for an ordered factor, which R itself refuses | None yet. Both changes make it looser |
 
 ## With the reader's own process
 
