@@ -65,7 +65,8 @@ further_terms <- function(terms) c(if (attr(terms, "intercept")) "pollutant", sp
 further_calls <- function(terms) {
   variables <- as.list(attr(terms, "variables"))[-1]
   crossed <- function(nth) {
-    Reduce(function(left, right) call(":", left, right), c(variables[attr(terms, "factors")[, nth] > 0], quote(pollutant)))
+    parts <- c(variables[attr(terms, "factors")[, nth] > 0], quote(pollutant))
+    Reduce(function(left, right) call(":", left, right), parts)
   }
   c(if (attr(terms, "intercept")) quote(pollutant), lapply(seq_along(labels(terms)), crossed))
 }
