@@ -417,3 +417,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
 - [No test noticed a missing term of the bound](bug-untested-terms.md)
+- [R fits the nodata of an ASCII grid that GDAL wrote](bug-r-fits-the-nodata-of-an-ascii-grid-that-gdal-wrote.md)
+- [Python minds the case of a header in a GeoParquet folder](bug-python-minds-the-case-of-a-header-in-a-geoparquet-folder.md)
+- [R adds hours as days to a date that is converted](bug-r-adds-hours-as-days-to-a-date-that-is-converted.md)
+- [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
+- [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
+- [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
