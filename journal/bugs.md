@@ -383,6 +383,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Bad uploads get another analyst's evaluation refused](bug-wide-uploads.md)
 - [With the manual's certificate, clients cannot fail over](bug-tls-announces-addresses.md)
 - [A `cholla up` that is killed while it founds never starts again](bug-killed-while-founding.md)
+- [What the fixes for files, memory and statistics left (open)](bug-left-by-the-fixes.md)
 - [A broken errand panics a thread](bug-broken-errands.md)
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)

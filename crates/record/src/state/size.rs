@@ -2,7 +2,7 @@
 
 use super::{Command, Order, State};
 use crate::Error;
-use crate::record::Member;
+use crate::record::{Member, Upload};
 
 /// Encoded, the record may take this fraction of the smallest voter's memory for work. A voter has it about four times over:
 /// as it is used, in the last snapshot, in the next, and on its way to the disk.
@@ -35,7 +35,11 @@ impl State {
         };
         let adds = matches!(
             order,
-            CreateFit { .. } | CreateSearch { .. } | LendFit { .. } | RecordDataset(_) | OpenUpload(_)
+            CreateFit { .. }
+                | CreateSearch { .. }
+                | LendFit { .. }
+                | RecordDataset(Upload { result_of: None, .. })
+                | OpenUpload(_)
         );
         let is_modest = || caller.is_none_or(|caller| self.bytes_of(&caller.owner) < most_bytes / MODEST);
         if !adds || bytes <= most_bytes && is_modest() {
