@@ -250,9 +250,17 @@ impl Ledger {
 
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
-        // A folder that has not been read may hold a longer log than a recovery kept, and that log's files.
-        let or_unknown = self.context.has_read_folder.load(Ordering::Acquire);
-        self.condemned_among(among, or_unknown).await
+        self.condemned_among(among, self.has_read_folder()).await
+    }
+
+    /// Until it has, the folder may hold a longer log than a recovery kept, and that log's files.
+    pub fn has_read_folder(&self) -> bool {
+        self.context.has_read_folder.load(Ordering::Acquire)
+    }
+
+    /// Whether its ledger's file is open. Without that it cannot vote, even if it is named as a voter.
+    pub fn has_its_file(&self) -> bool {
+        self.context.store.lock().is_some()
     }
 
     /// The same, without the files of which the record knows nothing.

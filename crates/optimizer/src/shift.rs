@@ -69,12 +69,20 @@ impl<'a> Aside<'a> {
         let trust = covariance::trust(logs, noise, SHOW_SPREAD)?;
         let mean =
             izip!(logs, &trust).map(|(log, weight)| log * weight).sum::<f64>() / trust.iter().sum::<f64>();
-        let is_sound = |&row: &usize| {
-            trust[row] == 1.0
-                || noise[row] < LEAST_ASIDE
-                || (logs[row] - mean).powi(2) > UNLIKE_ITS_NOISE * noise[row]
-        };
-        let most_sound = (0..noise.len()).filter(is_sound).map(|row| noise[row]).fold(0.0, f64::max);
+        let (sound, mut doubtful): (Vec<_>, Vec<_>) =
+            (0..noise.len()).partition(|&row| trust[row] == 1.0 || noise[row] < LEAST_ASIDE);
+        let mut most_sound = sound.into_iter().map(|row| noise[row]).fold(0.0, f64::max);
+        // Three in four rows are as far out as a true noise says, and few that were set aside. The best cut parts those at a third.
+        let vote =
+            |&row: &usize| if (logs[row] - mean).powi(2) > UNLIKE_ITS_NOISE * noise[row] { 2 } else { -1 };
+        doubtful.sort_by(|&a, &b| noise[a].total_cmp(&noise[b]));
+        let mut lead = 0_i64;
+        for alike in doubtful.chunk_by(|&a, &b| noise[a] == noise[b]) {
+            lead += alike.iter().map(vote).sum::<i64>();
+            if lead > 0 {
+                (most_sound, lead) = (most_sound.max(noise[alike[0]]), 0);
+            }
+        }
         let least_aside = noise.iter().copied().filter(|&it| it > most_sound).reduce(f64::min)?;
         // If these rows are a sample, the file's other rows may fall between the two.
         Some(Self { column, noise, most_sound: most_sound.max(least_aside / 2.0) })

@@ -42,8 +42,7 @@ impl Datasets {
         let disk = self.files.disk().clone();
         let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
         held.extend(self.cache.hashes().into_iter().chain(self.forms.hashes()));
-        let Ok(condemned) = self.ledger.condemned(&held).await else { return false };
-        let Ok(condemned) = self.after_any_recovery(condemned).await else { return false };
+        let Ok(condemned) = self.erasable(&held).await else { return false };
         let (cache, forms) = (self.cache.clone(), self.forms.clone());
         blocking(move || {
             cache.forget(&condemned);
@@ -53,8 +52,12 @@ impl Datasets {
         .await
     }
 
-    /// The `condemned` files that may be erased, once those that a recovery has forgotten are [set aside](superseded).
-    async fn after_any_recovery(&self, condemned: Vec<Digest>) -> Result<Vec<Digest>, ledger::Error> {
+    /// The `held` files that may be erased, once those that a recovery has forgotten are [set aside](superseded).
+    async fn erasable(&self, held: &[Digest]) -> Result<Vec<Digest>, ledger::Error> {
+        if !self.ledger.has_read_folder() {
+            return self.ledger.known_as_deleted(held).await;
+        }
+        let condemned = self.ledger.condemned(held).await?;
         let (disk, recoveries) = (self.files.disk().clone(), self.ledger.recoveries());
         let due = blocking(move || superseded::is_due(disk.folder(), recoveries).then_some(disk));
         let Some(disk) = due.await else { return Ok(condemned) };

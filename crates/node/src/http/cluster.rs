@@ -47,6 +47,12 @@ pub async fn ready(app: App) -> Reply<Ready> {
             "the cluster has no voter to spare yet; this node is to become one",
         ));
     }
+    if status.voters.contains(&me.address) && !app.ledger.has_its_file() {
+        return Err(Error::new(
+            Code::Unavailable,
+            "this node is a voter, and cannot open its ledger; check its disk",
+        ));
+    }
     let awaited = tokio::time::timeout(READY_TIMEOUT, app.node.datasets.files_awaited()).await;
     let catching_up = |why: &str| Error::new(Code::Unavailable, format!("this node is catching up: {why}"));
     if let files @ 1.. =
