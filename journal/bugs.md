@@ -346,6 +346,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Three codes beside one negative reading are fitted](bug-three-codes-beside-one-negative-reading-are-fitted.md)
 - [Uneven spans of time are read as offsets](bug-uneven-spans-of-time-are-read-as-offsets.md)
 - [One wild negative value is taken for a code](bug-one-wild-negative-value-is-taken-for-a-code.md)
+- [A sheet's numbers become text in a frame of R](bug-a-sheets-numbers-become-text-in-a-frame-of-r.md)
+- [A row of sums without a name is fitted](bug-a-row-of-sums-without-a-name-is-fitted.md)
 - [Spaced thousands make a covariate a factor](bug-spaced-thousands-make-a-covariate-a-factor.md)
 - [A file name in Latin-1 crashes the shell](bug-a-file-name-in-latin1-crashes-the-shell.md)
 - [A linked folder is read twice](bug-a-linked-folder-is-read-twice.md)
@@ -379,6 +381,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A false name or type was believed against the numbers (open in part)](bug-false-names-and-types.md)
 - [Four faults of the reader's own process](bug-readers-wait-and-swell.md)
 - [Bad uploads get another analyst's evaluation refused](bug-wide-uploads.md)
+- [With the manual's certificate, clients cannot fail over](bug-tls-announces-addresses.md)
+- [A `cholla up` that is killed while it founds never starts again](bug-killed-while-founding.md)
+- [What the fixes for files, memory and statistics left (open)](bug-left-by-the-fixes.md)
 - [A broken errand panics a thread](bug-broken-errands.md)
 - [A file of points was not read as a table is](bug-files-of-points.md)
 - [R evened out axes of single precision](bug-r-evens-out-axes.md)
@@ -388,6 +393,16 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
 - [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
+- [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
+- [The filter refused panels that another method answers](bug-filter-without-fallback.md)
+- [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
+- [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
+- [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
+- [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
+- [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)
+- [`plan` accepted what the cluster refused](bug-many-threads.md)
+- [Leaving out rows with effects held a worker for a minute](bug-long-batch-left-out.md)
 - [The Jacobian of rows that do not count dragged the shift down](bug-surplus-jacobian.md)
 - [The shift's interval missed the truth in one fit of four](bug-shift-near-its-pole.md)
 - [A network's fit converged below its peak, and went by the order of the rows](bug-panel-plateaus.md)
@@ -398,6 +413,14 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Rounding beside a close pair shrank a variance](bug-blurred-variances.md)
 - [R's `anova` doubled the p-value for random effects](bug-anova-without-effects.md)
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
+- [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
+- [No test noticed a missing term of the bound](bug-untested-terms.md)
+- [R fits the nodata of an ASCII grid that GDAL wrote](bug-r-fits-the-nodata-of-an-ascii-grid-that-gdal-wrote.md)
+- [Python minds the case of a header in a GeoParquet folder](bug-python-minds-the-case-of-a-header-in-a-geoparquet-folder.md)
+- [R adds hours as days to a date that is converted](bug-r-adds-hours-as-days-to-a-date-that-is-converted.md)
+- [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
+- [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
+- [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
