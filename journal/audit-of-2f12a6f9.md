@@ -18,7 +18,7 @@ By an independent tester (a model), on three cores of a crowded machine.
 | B1, P1, P3, P4, P8, P12, P23, P120, P121 | held | Against dense references, for the checker's models |
 | B2, P14, P30, P36 | held | 36 twins in the records, and the three at 82,000 sites |
 | B3, P31, P34, P37 | **broken** | `one_node_that_gets_no_full_packets_hangs_evaluations`: still running after 180 s, two runs of two. `a_node_cut_off_from_other_zones_fails_its_maps`: refused, two of two. They held under the other faults |
-| B4, P33 | **broken** (known, K25) | Still running after 40 replacements of nodes. They held in the records |
+| B4, P33 | **broken** (known) | Still running after 40 replacements of nodes. They held in the records |
 | B5, B6, P27, P44 to P48, P50, P58, P103 | held | Wiped and old disks, loss of power on all, three nodes destroyed in turn |
 | B7, P56, P57 | held | 3,870 keys sent again |
 | P17, P18 | held | 418 optimized fits reached the same maximum. Bits were not compared |

@@ -270,3 +270,6 @@ Each change was read by someone who did not write it.
 | `one_analysts_table_keeps_all_others_from_memory` | It also runs on a node so small that the table must give way. Revocation moved to `a_tables_reader_ends_with_its_request_and_its_node` | Found weaker twice: it waited 200 s for 40, and then it passed on 555d46dc. With the pause that the check asked for, 555d46dc fails it |
 | `reading_wide_parquet_files_outlives_its_request` | It demands the header within a quota of processor time | As strict |
 | `only_labels_and_long_rows_need_more_memory_than_the_least` | It tested the guesses, which are gone. `a_long_table_of_numbers_needs_no_memory_for_work` measures the process | A check asked for that replacement, and has not seen it |
+
+An independent check found it right that `test_domains.py` no longer demands all 16 nodes of each evaluation, but "over half" too weak. As it asked, the widest must now have 14.
+`test_backup.py` looked for a leftover folder that is no longer made, and now looks for any draft. Nobody else has checked that, nor the rewritten `full_voters_keep_their_seats_and_stop_all_new_work`.

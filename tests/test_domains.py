@@ -42,7 +42,9 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
         where = dict(env={"CHOLLA_TOKEN": cluster.token}, timeout=1800)
         fit = printed("fit", data, "--fix", "smoothness=0.5", "--server", cluster.urls[0], **where)
         assert fit["converged"]
-        for evaluation in cluster.request("GET", f"/v1/fits/{fit['id']}/evaluations")["evaluations"]:
+        evaluations = cluster.request("GET", f"/v1/fits/{fit['id']}/evaluations")["evaluations"]
+        assert max(it["report"]["nodes"] for it in evaluations) >= NODES - 2
+        for evaluation in evaluations:
             report = evaluation["report"]
             assert (report["attempts"], report["method"]) == (1, "multiscale")
             assert sum(report["bytes_moved"].values()) < 8_000 * SITES

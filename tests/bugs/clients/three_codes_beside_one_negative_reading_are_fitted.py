@@ -1,4 +1,4 @@
-"""Three cells of -1 among values of about 23 are doubted, also beside one reading of -0.3 (N59; issue 68)."""
+"""Three cells of -1 among values of about 23 are doubted, also beside one reading of -0.3 (N59)."""
 
 from _maps_common import Findings, node, survey
 from _read_by_all import note_refusals

@@ -15,7 +15,9 @@ def left(is_recovered):
         (copy,) = wait_until(lambda: list(nodes.data(2).glob("datasets/" + "?" * 64)), "a copy")
         nodes.kill(2)
         assert isinstance(patiently(lambda: nodes.request("DELETE", f"/v1/datasets/{dataset}"), 30), dict)
-        time.sleep(55)
+        for seed in range(1, 1001):
+            nodes.request("DELETE", f"/v1/datasets/{nodes.upload(sites(3, seed))}")
+        time.sleep(40)
         nodes.kill(0, 1)
         if is_recovered:
             nodes.wipe(1)
