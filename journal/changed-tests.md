@@ -273,3 +273,5 @@ Each change was read by someone who did not write it.
 
 An independent check found it right that `test_domains.py` no longer demands all 16 nodes of each evaluation, but "over half" too weak. As it asked, the widest must now have 14.
 `test_backup.py` looked for a leftover folder that is no longer made, and now looks for any draft. Nobody else has checked that, nor the rewritten `full_voters_keep_their_seats_and_stop_all_new_work`.
+
+`a_map_is_saved_with_a_file_that_is_gone` once failed in its set-up. Its slow evaluation had tiles of one number, and so was refused as `too_large` within about a second, as by 555d46dc. It now has tiles of three, with the same assertions. Nobody else has checked that.

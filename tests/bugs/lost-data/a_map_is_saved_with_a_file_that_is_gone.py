@@ -23,8 +23,8 @@ with Nodes(3, seeds=3, memory="1GiB") as nodes:
         expected, path = download(old), f"/v1/datasets/{old['prediction']['file']}"
         if not is_deleted_meanwhile:
             nodes.request("DELETE", path)
-        # With tiles of one number it takes minutes, so it lasts until it is cancelled.
-        slow = nodes.submit(fit, POINT, precision="double", tile=1, nodes=1)
+        # With such small tiles it takes over twenty times as long as the validation. Smaller ones do not fit.
+        slow = nodes.submit(fit, POINT, precision="double", tile=3, nodes=1)
         seq = nodes.submit(fit, POINT, leave_one_out=True, nodes=1)
         wait_until(lambda: (it := nodes.status())["queued"] + it["running"] == 1, "the validation to be computed")
         if is_deleted_meanwhile:
