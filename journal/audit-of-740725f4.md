@@ -15,7 +15,7 @@ The program has changed only in which of two restores halts, in how Python reads
 
 ## What is broken
 
-The [README](../docs/known-issues.md) describes these. Of the 45 open cases in `tests/bugs`, 44 showed their bugs. A star marks what was not seen on this commit.
+The [README](../README.md#known-issues) describes these. Of the 45 open cases in `tests/bugs`, 44 showed their bugs. A star marks what was not seen on this commit.
 
 | Rows | What | Is the user told? |
 |---|---|---|

@@ -326,7 +326,7 @@ In the runs, every node was its own process, with its own network namespace and 
 
 The runs found none of these bugs, which came from other searches and from cases written for them.
 
-These were [known issues](../docs/known-issues.md) at that commit:
+These were [known issues](../README.md#known-issues) at that commit:
 
 | Rows | What | Is the user told? |
 |---|---|---|

@@ -1,6 +1,6 @@
 # The bugs found since 04f2766, and what their fixes cost
 
-Each bug has a short file of its own, [listed below](#every-bug). Those that are still open, wholly or in part, are under [known issues](../docs/known-issues.md).
+Each bug has a short file of its own, [listed below](#every-bug). Those that are still open, wholly or in part, are under [known issues](../README.md#known-issues).
 *The audit of 04f2766* is the search of that commit by testers and reviewers who had written none of it.
 
 ## What the fixes cost

@@ -14,7 +14,7 @@ The [changelog](../CHANGELOG.md) keeps what a user must do about these. Newest f
 - The command line and R read a Parquet file's durations as bare counts, so new sites in another unit than the data's got wrong predictions. They are now read in seconds. Fit again if a saved fit has such a column that was not in seconds.
 - In Python and R, coordinates named `y, x` or `northing, easting` mirrored the map of a raster or of points, and a saved map. Make such maps again.
   Names that say north and east now go by name. `y, x` and `N_m, E_m` may be meant either way, so they are refused there, also in a saved fit. Tables are answered as before.
-- R fitted masked and invalid cells of a raster that `terra::rast` had opened, and read signed bytes as unsigned ([some cases remain](../docs/known-issues.md)). A map lost its coordinate system after `subset()` or a choice of columns.
+- R fitted masked and invalid cells of a raster that `terra::rast` had opened, and read signed bytes as unsigned ([some cases remain](../README.md#known-issues)). A map lost its coordinate system after `subset()` or a choice of columns.
 - Python and R show what a fit waits for, where they said "finding a start".
 - A pickle of a fitted `ChollaRegressor` held the token of its `cluster`. Once unpickled, it needs its cluster again for another fit.
 - Python and R predicted wrongly from a term such as `pmin(h, 3 * median(h))`, if most rows were new sites above that cap. It is refused.
