@@ -75,6 +75,8 @@ pub struct NewEvaluation {
     /// are half as many again. They are mended before the others are predicted. Adds the column `flagged`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub screen: Option<f64>,
+    // Shows how well the model predicts at a new site. Off, since it is another question than the likelihood. Turn
+    // it on where sites repeat, as the clients do. See journal/effects.md.
     /// Or predict each measurement from the rows at other sites, whatever their times and replicates.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_sites_out: bool,
