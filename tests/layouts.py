@@ -115,11 +115,11 @@ class Layout:
     point: dict
 
     @classmethod
-    def drawn(cls, seed, sites):
+    def drawn(cls, seed, sites, remote=None):
         rng = np.random.default_rng(seed)
         n = round(between(rng, *sites))
         main = rng.choice([square, grid, islands, towns, towns, coast, roads])
-        remote = rng.choice([stations, territories, typos] + [nothing] * (main not in (square, grid)))
+        remote = remote or rng.choice([stations, territories, typos] + [nothing] * (main not in (square, grid)))
         points = rng.permutation(main(rng, n))
         moved = remote(rng, points)
         points[: len(moved)] = moved
