@@ -5,8 +5,10 @@ import warnings
 import cholla
 import numpy as np
 import pandas as pd
-from _maps_common import PARAMETERS, Findings, node, survey, unless_refused
+from _maps_common import PARAMETERS, Findings, accept_refusals, node, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("its index in another order")
 
 warnings.simplefilter("ignore")
 findings = Findings()

@@ -4,9 +4,11 @@ import json
 
 import numpy as np
 import pandas as pd
-from _maps_common import PARAMETERS, Dense, Findings, node, shell, sites
+from _maps_common import PARAMETERS, Dense, Findings, accept_refusals, node, shell, sites
 from _read_by_all import shell_refuses
 from verdict import verdict
+
+accept_refusals("the fit's times were plain numbers")
 
 table, new = sites(5, 1).merge(pd.DataFrame({"time": range(0, 72, 3)}), how="cross"), sites(3, 2).assign(time=31)
 table["value"] = 10 + 3 * np.sin(table.time * np.pi / 12) + np.random.default_rng(0).normal(0, 0.1, len(table))

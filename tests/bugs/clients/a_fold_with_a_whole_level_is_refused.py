@@ -8,8 +8,10 @@ import warnings
 import cholla
 import numpy as np
 import pandas as pd
-from _maps_common import FLAGS, PARAMETERS, Dense, Findings, node, r, shell, survey, unless_refused
+from _maps_common import FLAGS, PARAMETERS, Dense, Findings, accept_refusals, node, r, shell, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("no row can be predicted")
 
 warnings.simplefilter("ignore")
 data, findings, row = survey(), Findings(is_sound=True), np.arange(300)

@@ -3,10 +3,12 @@
 import cholla
 import numpy as np
 import pandas as pd
-from _maps_common import PARAMETERS, Dense, Findings, node, survey, unless_refused
+from _maps_common import PARAMETERS, Dense, Findings, accept_refusals, node, survey, unless_refused
 from verdict import verdict
 
-rng, findings = np.random.default_rng(1), Findings()
+accept_refusals("adds truth values", "its integers cannot hold", "loses digits")
+
+rng, findings = np.random.default_rng(1), Findings(is_sound=False)
 day = pd.Timestamp("2020-01-01") + pd.to_timedelta(rng.integers(0, 1000, 120), "D")
 table = survey(120).assign(day=day, doy=day.day_of_year, grade=pd.Categorical(rng.integers(0, 15, 120)), wet=rng.random(120) > 0.5, u=rng.random(120))
 doy, wet, u = table.doy * 1.0, table.wet * 1.0, table.u

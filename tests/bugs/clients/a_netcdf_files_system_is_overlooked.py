@@ -6,8 +6,10 @@ import numpy as np
 import pandas as pd
 import pyproj
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("its axes state another unit", "'crs' cannot be read", "two different coordinate systems")
 
 table, findings = survey(120), Findings(is_sound=True)
 laea, name = pyproj.CRS(3035), {"grid_mapping_name": "lambert_azimuthal_equal_area"}

@@ -11,8 +11,10 @@ import numpy as np
 import pandas as pd
 import pyproj
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, advised, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, advised, node, r, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("its axis 'x' is in", "its system has another unit", "'crs' cannot be read", "lacks the variable")
 
 HEIGHT, FOOT, EUROPE = 35785831, 1200 / 3937, "EPSG:3035"
 SATELLITE = f"+proj=geos +h={HEIGHT} +ellps=WGS84 +sweep="

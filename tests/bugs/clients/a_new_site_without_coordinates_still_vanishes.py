@@ -4,9 +4,11 @@ The first trigger is what `DataFrame.to_csv` writes for a site that could not be
 """
 
 import numpy as np
-from _maps_common import Dense, Findings, node, sites, survey
+from _maps_common import Dense, Findings, accept_refusals, node, sites, survey
 from _read_by_all import assert_means, means
 from verdict import verdict
+
+accept_refusals("may be a site without its coordinates")
 
 table, new, findings = survey(60), sites(4, 2), Findings()
 

@@ -4,8 +4,10 @@ That breaks docs/data.md ("a map keeps every layer"). Python and R refuse to dra
 """
 
 import pandas as pd
-from _maps_common import FLAGS, Findings, node, shell, sites, survey
+from _maps_common import FLAGS, Findings, accept_refusals, node, shell, sites, survey
 from verdict import verdict
+
+accept_refusals("shows one time or replicate")
 
 data, new, findings = survey().assign(time=[0, 1] * 150), sites(20, 2), Findings()
 with node() as folder:

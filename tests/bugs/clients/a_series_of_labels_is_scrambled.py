@@ -4,8 +4,10 @@ pandas' default index. Regions and folds are then scrambled in silence. With any
 
 import cholla
 import pandas as pd
-from _maps_common import PARAMETERS, Findings, node, sites, survey, unless_refused
+from _maps_common import PARAMETERS, Findings, accept_refusals, node, sites, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("its index in another order")
 
 findings = Findings(is_sound=True)
 with node():

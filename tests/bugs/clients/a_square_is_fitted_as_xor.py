@@ -2,10 +2,12 @@
 
 import cholla
 import numpy as np
-from _maps_common import PARAMETERS, Dense, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, Dense, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
 
-findings, table = Findings(), survey(120).assign(height=np.random.default_rng(1).integers(0, 40, 120))
+accept_refusals("Cannot perform 'xor'", "no power in Python")
+
+findings, table = Findings(is_sound=False), survey(120).assign(height=np.random.default_rng(1).integers(0, 40, 120))
 table["value"] += 0.002 * (table.height - 20) ** 2
 right = Dense(table, design=np.vander(table.height, 3)).loglik
 with node() as folder:

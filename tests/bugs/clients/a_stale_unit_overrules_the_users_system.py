@@ -6,8 +6,10 @@ import geopandas
 import numpy as np
 import pandas as pd
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, measured, node, r, sites, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, measured, node, r, sites, unless_refused
 from verdict import verdict
+
+accept_refusals("its axes state another unit")
 
 KM, IN_KM, findings = "+proj=utm +zone=32 +ellps=GRS80 +units=km", PARAMETERS | {"range": 15}, Findings(is_sound=True)
 x, y, new = 500e3 + np.arange(10) * 5e3, 5500e3 + np.arange(8) * 5e3, sites(3, 5)

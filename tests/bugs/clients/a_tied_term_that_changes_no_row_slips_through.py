@@ -6,10 +6,12 @@ and are the majority, so neither alone nor beside the data are they capped. A ri
 
 import cholla
 import numpy as np
-from _maps_common import PARAMETERS, Dense, Findings, node, r, sites, survey, unless_refused
+from _maps_common import PARAMETERS, Dense, Findings, accept_refusals, node, r, sites, survey, unless_refused
 from verdict import verdict
 
-random, findings = np.random.default_rng(3), Findings()
+accept_refusals("depends on the other rows")
+
+random, findings = np.random.default_rng(3), Findings(is_sound=False)
 data, new = survey().assign(height=random.uniform(1, 2, 300)), sites(400, 2).assign(height=random.uniform(9, 10, 400))
 
 

@@ -4,10 +4,12 @@ A right client refuses it, or answers as it does when the data's own number is w
 """
 
 import numpy as np
-from _maps_common import Findings, node, r, sites
+from _maps_common import Findings, accept_refusals, node, r, sites
 from verdict import verdict
 
-random, findings = np.random.default_rng(3), Findings()
+accept_refusals("depends on the other rows")
+
+random, findings = np.random.default_rng(3), Findings(is_sound=False)
 data = sites(200, 1).assign(h=random.uniform(1, 2, 200))
 data["value"] = 5 * data.h + random.normal(size=200) / 10
 new = sites(3000, 2).assign(h=random.uniform(9, 10, 3000))

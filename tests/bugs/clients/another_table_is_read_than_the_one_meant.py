@@ -3,10 +3,12 @@
 import zipfile
 
 import openpyxl
-from _maps_common import Findings
+from _maps_common import Findings, accept_refusals
 from _read_by_all import shell_refuses
 from _thirty_rows import FLAGS, ROWS, loglik, scene, text
 from verdict import verdict
+
+accept_refusals("has several tables")
 
 
 def archive(first):

@@ -2,10 +2,12 @@
 
 import cholla
 import numpy as np
-from _maps_common import PARAMETERS, Dense, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, Dense, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
 
-findings, table = Findings(), survey(120).assign(forecast=1 + np.random.default_rng(1).random(120))
+accept_refusals("arithmetic on the left")
+
+findings, table = Findings(is_sound=False), survey(120).assign(forecast=1 + np.random.default_rng(1).random(120))
 table["observed"] = table.value + table.forecast
 with node() as folder:
     table.to_csv(folder / "d.csv", index=False)

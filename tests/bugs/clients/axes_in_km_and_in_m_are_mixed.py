@@ -5,10 +5,12 @@ import geopandas
 import numpy as np
 import pandas as pd
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, measured, node, r, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, measured, node, r, unless_refused
 from verdict import verdict
 
-IN_KM, findings = PARAMETERS | {"range": 15}, Findings()
+accept_refusals("its axes state another unit")
+
+IN_KM, findings = PARAMETERS | {"range": 15}, Findings(is_sound=False)
 x, y = 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3
 table = measured(pd.DataFrame([(a, b) for b in y for a in x], columns=["x", "y"]))
 right, points = Dense(table).predict(table)[0], geopandas.GeoDataFrame(geometry=geopandas.points_from_xy(table.x, table.y), crs=UTM)

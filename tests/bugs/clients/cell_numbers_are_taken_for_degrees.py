@@ -6,10 +6,12 @@ import numpy as np
 import pandas as pd
 import pyproj
 import xarray
-from _maps_common import PARAMETERS, UTM, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
 
-IN_KM, findings, degrees = PARAMETERS | {"range": 15}, Findings(), pyproj.Transformer.from_crs(UTM, 4326, always_xy=True).transform
+accept_refusals("its axes state another unit", "by its longitudes and latitudes")
+
+IN_KM, findings, degrees = PARAMETERS | {"range": 15}, Findings(is_sound=False), pyproj.Transformer.from_crs(UTM, 4326, always_xy=True).transform
 table = survey(150)
 lon, lat = degrees(table.x, table.y)
 table = pd.DataFrame({"lon": lon, "lat": lat, "value": table.value})

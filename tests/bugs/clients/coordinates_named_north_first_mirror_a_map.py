@@ -7,8 +7,22 @@ import geopandas
 import numpy as np
 import rioxarray
 import xarray
-from _maps_common import FLAGS, PARAMETERS, UTM, Dense, Findings, node, r, shell, survey, unless_refused
+from _maps_common import (
+    FLAGS,
+    PARAMETERS,
+    UTM,
+    Dense,
+    Findings,
+    accept_refusals,
+    node,
+    r,
+    shell,
+    survey,
+    unless_refused,
+)
 from verdict import verdict
+
+accept_refusals("have the east first", "are named otherwise", "take the longitude first")
 
 findings, data = Findings(is_sound=True), survey(100)
 raster = xarray.Dataset(coords={"y": 5500e3 + np.arange(35e3, 0, -10e3), "x": 500e3 + np.arange(5e3, 50e3, 10e3)})

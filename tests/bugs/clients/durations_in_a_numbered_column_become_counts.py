@@ -5,8 +5,10 @@ A right client refuses them as times, as it does when the name is text.
 
 import cholla
 import pandas as pd
-from _maps_common import PARAMETERS, Findings, node, survey, unless_refused
+from _maps_common import PARAMETERS, Findings, accept_refusals, node, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("is not numeric")
 
 table, findings = survey(80), Findings()
 ages = pd.to_timedelta([1, 2, 3, 5] * 20, unit="D").as_unit("ms")

@@ -5,8 +5,10 @@ A right client refuses the folder, or answers as it does when the pieces come in
 
 import cholla
 import pandas as pd
-from _maps_common import PARAMETERS, Findings, node, survey, unless_refused
+from _maps_common import PARAMETERS, Findings, accept_refusals, node, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("has another type than in another file", "'age' is not numeric", "is a duration")
 
 table, findings = survey(80), Findings()
 table["age"] = pd.to_timedelta([1, 2, 3, 5] * 20, unit="D").as_unit("ms")

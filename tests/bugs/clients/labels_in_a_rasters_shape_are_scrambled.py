@@ -5,8 +5,10 @@ import cholla
 import numpy as np
 import pandas as pd
 import xarray
-from _maps_common import PARAMETERS, Findings, measured, node, r, unless_refused
+from _maps_common import PARAMETERS, Findings, accept_refusals, measured, node, r, unless_refused
 from verdict import verdict
+
+accept_refusals("needs the shape (8, 10)", "give it as a DataArray")
 
 CODE = """
 suppressMessages(library(terra)); cells <- cholla_read("d.nc"); zones <- setValues(rast(cells), rep(1:2, each = 40))

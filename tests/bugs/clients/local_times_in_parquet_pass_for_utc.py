@@ -3,10 +3,12 @@
 import os
 
 import pandas as pd
-from _maps_common import agrees
+from _maps_common import accept_refusals, agrees
 from _read_by_all import shell_refuses
 from _thirty_rows import FLAGS, ROWS, loglik, scene
 from verdict import verdict
+
+accept_refusals("names no time zone")
 
 TIMES, TABLE = pd.date_range("2024-01-01", periods=30, freq="h"), pd.DataFrame(ROWS, columns=["x", "y", "value"])
 

@@ -7,9 +7,11 @@ A right program screens each pollutant by itself.
 
 import cholla
 import numpy as np
-from _maps_common import FLAGS, PARAMETERS, Findings, advised, agrees, node, r, shell, survey
+from _maps_common import FLAGS, PARAMETERS, Findings, accept_refusals, advised, agrees, node, r, shell, survey
 from _read_by_all import shell_refuses
 from verdict import verdict
+
+accept_refusals("a usual code for a gap")
 
 SECOND = {"scale2": 150, "correlation": 0.5, "nugget2": 900}
 spelt = ",".join(f"{name}={value}" for name, value in SECOND.items())

@@ -7,8 +7,10 @@ A right program does as it does without a geometry: it fits all values, and refu
 
 import cholla
 import geopandas
-from _maps_common import UTM, Findings, node, survey, unless_refused
+from _maps_common import UTM, Findings, accept_refusals, node, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("one column named 'co'", "no column 'co'")
 
 table, findings = survey(60).rename(columns={"value": "pm"}), Findings()
 table["co"] = table.pm**2

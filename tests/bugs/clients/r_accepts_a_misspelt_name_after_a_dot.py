@@ -3,11 +3,11 @@
 from _maps_common import Findings, node, r, survey
 from verdict import verdict
 
-findings = Findings()
+findings = Findings(is_sound=False)
 with node() as folder:
     survey(80).assign(elevation=lambda it: 40.0 * it.index).to_csv(folder / "d.csv", index=False)
     found = r(folder, '''d <- read.csv("d.csv")
-      at <- function(coords) tryCatch(as.double(logLik(cholla(value ~ 1, d, coords = coords, fixed = p))), cholla_invalid_input = function(e) NaN)
+      at <- function(coords) advised(as.double(logLik(cholla(value ~ 1, d, coords = coords, fixed = p))), "Elevation", NaN)
       c(at(~ x + y), at(~ . - value - elevation), at(~ . - value - Elevation))''')
     for what, it in zip(["control", "~ . - value - Elevation"], found[1:], strict=True):
         findings.loglik(what, None if it != it else it, found[0])

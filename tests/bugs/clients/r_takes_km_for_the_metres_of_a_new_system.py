@@ -6,10 +6,12 @@ import numpy as np
 import pandas as pd
 import rioxarray  # noqa: F401
 import xarray
-from _maps_common import PARAMETERS, UTM, Dense, Findings, advised, node, r, survey
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, advised, node, r, survey
 from verdict import verdict
 
-findings, table, x, y = Findings(), survey(120), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3
+accept_refusals("has its axes in units of 1000 m")
+
+findings, table, x, y = Findings(is_sound=False), survey(120), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3
 right = Dense(table).predict(pd.DataFrame([(a, b) for b in y for a in x], columns=["x", "y"]))[0]
 FIT = f'fit <- cholla(value ~ 1, "d.csv", crs = "{UTM}", fixed = p);'
 with node() as folder:

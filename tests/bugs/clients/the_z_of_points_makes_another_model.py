@@ -4,8 +4,10 @@ b. in R it replaces the user's own variable `z`."""
 import cholla
 import geopandas
 import numpy as np
-from _maps_common import PARAMETERS, UTM, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("the points have a Z")
 
 table, findings = survey(120), Findings(is_sound=True)
 height = 300 + 400 * table.value

@@ -1,9 +1,11 @@
 """Amounts with thin spaces between thousands, or with spaces and a unit, are numbers or are refused (data.md)."""
 
 import numpy as np
-from _maps_common import Dense, Findings, node, survey
+from _maps_common import Dense, Findings, accept_refusals, node, survey
 from _read_by_all import assert_logliks, logliks
 from verdict import verdict
+
+accept_refusals("and many like it are text")
 
 table, findings = survey(240), Findings(is_sound=True)
 area = np.arange(240) % 20 * 7919 % 50_000 + 100_000

@@ -6,8 +6,10 @@ import sys
 import warnings
 
 import cholla
-from _maps_common import PARAMETERS, Findings, node, sites, survey, unless_refused
+from _maps_common import PARAMETERS, Findings, accept_refusals, node, sites, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("not among its levels")
 
 
 def as_another_thread(frame, event, _):

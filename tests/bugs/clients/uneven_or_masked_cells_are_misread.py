@@ -6,10 +6,12 @@ import pandas as pd
 import rasterio
 import rioxarray
 import xarray
-from _maps_common import PARAMETERS, UTM, Findings, advised, measured, node, r
+from _maps_common import PARAMETERS, UTM, Findings, accept_refusals, advised, measured, node, r
 from verdict import verdict
 
-findings, x, y, IN_KM = Findings(), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3, PARAMETERS | {"range": 300}
+accept_refusals("not evenly spaced")
+
+findings, x, y, IN_KM = Findings(is_sound=False), 500e3 + np.arange(10) * 5e3, 5535e3 - np.arange(8) * 5e3, PARAMETERS | {"range": 300}
 cells = measured(pd.DataFrame([(a, b) for b in y for a in x], columns=["x", "y"])).value.values.reshape(8, 10)
 gaussian = np.degrees(np.arcsin(np.polynomial.legendre.leggauss(64)[0]))[-10:]
 with node() as folder:

@@ -2,8 +2,10 @@
 
 import cholla
 import numpy as np
-from _maps_common import PARAMETERS, UTM, Dense, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("is not on the Earth", "another unit than its system", "units differ from each other")
 
 rng, findings = np.random.default_rng(0), Findings(is_sound=True)
 table = survey(120).assign(depth=3000 * rng.random(120), hour=rng.integers(0, 2, 120), farm=1)
