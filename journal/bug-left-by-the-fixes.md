@@ -7,8 +7,8 @@ Found by independent testing of those fixes, before their release. The cases are
 | A recovery from an old log erases the last copy of a dataset that it forgot, if the same table was once deleted, or if the holder could not open its ledger at its first start | The old log has the file as deleted. Or a sweep that saw no unknown file counts as the one that sets them aside | the first is open; the second is mended, since such a sweep no longer counts | `a_recovery_still_erases_some_files_that_it_has_forgotten` |
 | A node that missed a deletion keeps that file among those set aside | The record forgets a deletion after a thousand more, and the file then looks like one that the recovery lost | open | `a_recovery_keeps_a_dataset_that_was_deleted_before_it` |
 | One wild value among rows that are set aside drags the shift down | It makes all rows of that noise count as sound (`optimizer/src/shift.rs`) | mended: it takes a third of them | `one_wild_value_among_rows_set_aside_drags_the_shift_down` |
-| A test's statistic is too large where the smoothness is below 0.05 | The bound gives way only for the fit's own climb | open | `a_test_stops_on_the_least_smoothness_that_a_fit_passes` |
-| So an interval of the nugget wrongly leaves out 0, in 12 of 29 noisy fields | The same | open | `an_interval_stops_on_the_least_smoothness_that_a_fit_passes` |
+| A test's statistic is too large where the smoothness is below 0.05 | The bound gives way only for the fit's own climb | [mended](bug-least-smoothness.md) | `a_test_stops_on_the_least_smoothness_that_a_fit_passes` |
+| So an interval of the nugget wrongly leaves out 0, in 12 of 29 noisy fields | The same | mended | `an_interval_stops_on_the_least_smoothness_that_a_fit_passes` |
 | Two wholly faulty sensors of 14 are not flagged | By reading, their neighbours inflate the median in `queries/src/screening/misfits.rs` | open | `two_faulty_sensors_hide_each_other_in_a_small_network` |
 | A prediction that 555d46dc answered is `too_large` | Where rounding may spoil a variance, it is made again in double-double, whether or not that fits. We kept that, since the old bug was a wrong number. Only `duties.rs` knows the nodes' memory, and it no longer has the first answer | open | `a_prediction_is_refused_for_digits_that_do_not_fit` |
 | A voter on a new, read-only disk is ready, so the next disk is replaced and the cluster stops | Readiness does not ask whether a voter has a ledger | mended: it asks | `a_voter_whose_new_disk_is_read_only_is_ready` |

@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::chi_squared;
 use super::scales::Scales;
-use super::space::{LOG_SHAPE_WEIGHT, Point, Space};
+use super::space::{LOG_SHAPE_WEIGHT, Point, Space, is_smoothness};
 use super::uncertainty::{Directions, Isotropy};
 use super::value::Value;
 
@@ -201,13 +201,16 @@ impl Hypothesis {
         tail(test.statistic, test.degrees_of_freedom as usize, test.mixture)
     }
 
-    /// A warning if the estimate under the hypothesis has a range on a bound of the search, or one that few sites show.
+    /// A warning if the estimate under the hypothesis is on a bound that only the search has, or has a range that few sites show.
     pub fn warning(&self, model: &Model, peak: &Model) -> Option<String> {
         let x = self.space.coordinates(model);
         let warning = |(axis, index): (usize, usize)| {
             let is_short = |model: &Model| model.values()[index] < self.short_range;
             let why = match model.role(index) {
                 Role::Range | Role::TimeRange if self.space.bound(&x, axis).is_some() => {
+                    "ends on a bound of the search"
+                }
+                Role::Shape(_) if is_smoothness(model, index) && self.space.bound(&x, axis) == Some(-1.0) => {
                     "ends on a bound of the search"
                 }
                 Role::Range if is_short(model) && !is_short(peak) => "is far below the spacing of most sites",

@@ -59,7 +59,7 @@ pub use self::intervals::DEFAULT_LEVEL;
 pub use self::panel_start::bytes_for_large_panel;
 use self::peaks::Peaks;
 use self::scales::Scales;
-use self::scoring::{Climb, Next};
+use self::scoring::Climb;
 use self::space::Space;
 pub use self::start::crew::{Crew, Errand, Helper, Receipt, Subtotals};
 pub use self::value::{PROMISED, Scale, Value};
@@ -68,8 +68,6 @@ const DEFAULT_EVALUATIONS: u32 = 400;
 const MOST_EVALUATIONS: u32 = 1000;
 /// How often a fit goes on from a higher model that a test or an interval has met.
 const MOST_RESUMPTIONS: u32 = 3;
-/// The least smoothness gives way by this factor at a time, until it is below this share of the usual one.
-const GIVING_WAY: (f64, f64) = (0.1, 0.05);
 /// A climb ends when it predicts less gain in log-likelihood: it is then within 0.06 standard errors of the peak.
 const TOLERANCE: f64 = 0.002;
 /// An evaluation's tolerance is relative, so a log-likelihood below this much for each site is slow to vouch for.
@@ -323,7 +321,6 @@ impl Search {
         }
         while self.asked.is_empty() {
             self.peaks.try_again(&self.scales);
-            self.widen();
             let climbs = self.peaks.wanted().into_iter().take(self.budget as usize);
             let mut wanted = Vec::from_iter(climbs.map(|(nth, model)| (Purpose::Climb(nth), model)));
             let best = self.peaks.highest().best().map(|best| self.space().as_evaluated(&best.value).loglik);
@@ -373,25 +370,6 @@ impl Search {
                 .collect();
         }
         Step::Evaluate(self.asked.iter().map(|query| query.model.scaled(query.factor)).collect())
-    }
-
-    /// Lets the highest climb go on, if it has ended where only the least smoothness holds it back.
-    fn widen(&mut self) {
-        let top = self.peaks.highest();
-        let (Next::Peak(limit), Some(peak)) = (top.next(), top.best()) else { return };
-        let may_go_on = self.budget > 0
-            && self.closer.is_none()
-            && self.ending.is_none()
-            && self.peaks.wanted().is_empty();
-        if may_go_on
-            && self.scales.share_of_least_smoothness > GIVING_WAY.1
-            && top.space.rises_beyond(limit, peak)
-        {
-            self.scales.share_of_least_smoothness *= GIVING_WAY.0;
-            let mut space = Space::new(&self.scales, &self.options).expect("it was made before");
-            space.keeps_order = top.space.keeps_order;
-            self.peaks.replace_highest(Climb::from(&peak.value.model, space, TOLERANCE));
-        }
     }
 
     /// The next model of the closer approach to the summit, if the fit needs one and it is not over.

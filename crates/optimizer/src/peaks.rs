@@ -51,13 +51,6 @@ impl Peaks {
         }
     }
 
-    /// Lets another climb take over from the highest.
-    pub fn replace_highest(&mut self, climb: Climb) {
-        let nth =
-            self.climbs.iter().position(|it| std::ptr::eq(it, self.highest())).expect("it is one of them");
-        self.climbs[nth] = climb;
-    }
-
     pub fn first(&self) -> &Climb {
         &self.climbs[0]
     }

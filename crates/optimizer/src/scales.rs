@@ -43,8 +43,6 @@ pub struct Scales {
     pub finest_variance: Option<f64>,
     /// Of two pollutants, the mean square is the first one's, and this is the second one's over it. Otherwise it is 1.
     pub second_pollutant: f64,
-    /// The least smoothness is this share of the usual one.
-    pub share_of_least_smoothness: f64,
     /// Whether the likelihood is [`unbounded`].
     pub is_unbounded: bool,
     /// The levels of any random effects, over the rows.
@@ -93,7 +91,6 @@ impl Scales {
             mean_square: (sum(2) / sum(0)).max(least_square),
             finest_variance: None,
             second_pollutant: 1.0,
-            share_of_least_smoothness: 1.0,
             is_unbounded,
             levels_a_row: 0.0,
             shifts: None,

@@ -47,8 +47,8 @@ const ROUNDEST: f64 = 1.0 - 1e-6;
 const TRADED: (f64, f64) = (2.0, 0.1);
 /// A field has vanished if the information on the logarithm of its variance is less than this.
 const VANISHED: f64 = 0.01;
-/// The least smoothness gives way if the log-likelihood's slope by its logarithm is steeper than this.
-const WORTH_GOING_ON: f64 = 0.1;
+/// A smoothness is sought down to this share of the least that a survey starts from. So rough a field stands in for a nugget.
+const ROUGHER: f64 = 0.01;
 /// Rows are as good as uncorrelated below this correlation.
 const UNCORRELATED: f64 = 1e-4;
 /// The step of the differences that take a gradient from parameters to coordinates.
@@ -185,7 +185,7 @@ impl Space {
             all.filter(|(_, (its, _))| fixed.get(its.name).is_none() && !is_idle(its))
         {
             let as_shape = |it: Search| {
-                let share = if is_smoothness(its.name) { scales.share_of_least_smoothness } else { 1.0 };
+                let share = if is_smoothness(&guess, parameter) { ROUGHER } else { 1.0 };
                 let it = Search { least: (share * it.least).min(value), most: it.most.max(value), ..it };
                 (Role::Shape(it), [it.least, it.most].map(|end| weight(it) * it.transform.forward(end)))
             };
@@ -440,7 +440,7 @@ impl Space {
         self.axes.iter().zip(x).map(room).collect()
     }
 
-    /// The same room without the bounds that only the search has: any range could be longer, and any ratio less.
+    /// The same room without the bounds that only the search has: any range could be longer, and any ratio or smoothness less.
     pub fn widened(&self, mut room: Room, radius: f64) -> Room {
         for (axis, room) in self.axes.iter().zip(&mut room).filter(|(_, room)| room.0 < room.1) {
             match self.guess.role(axis.parameter) {
@@ -449,6 +449,7 @@ impl Space {
                 }
                 Role::Ratio(_) if self.polar.is_none() => room.0 = -radius,
                 Role::Ratio(_) | Role::Angle(_) => *room = (-radius, radius),
+                Role::Shape(_) if is_smoothness(&self.guess, axis.parameter) => room.0 = -radius,
                 Role::Shape(_) | Role::Nugget => {}
             }
         }
@@ -522,16 +523,6 @@ impl Space {
         (-down < ROUNDING).then_some(-1.0).or((up < ROUNDING).then_some(1.0))
     }
 
-    /// Whether `x` is on the least smoothness, and the slope at the `peak` beside it promises a gain beyond.
-    pub fn rises_beyond(&self, x: &[f64], peak: &Point) -> bool {
-        let slopes = izip!(&peak.value.gradient.parameters, peak.value.gradient.of_loglik());
-        slopes.into_iter().any(|(&index, slope)| {
-            let name = self.guess.names().nth(index).expect("it is a parameter");
-            let is_held = self.axis(name).is_some_and(|axis| self.bound(x, axis) == Some(-1.0));
-            is_smoothness(name) && is_held && -slope * peak.value.model.values()[index] > WORTH_GOING_ON
-        })
-    }
-
     /// A warning for each field whose variance is within a small part of its standard error of zero.
     pub fn vanished_fields(&self, peak: &Point) -> Vec<String> {
         let warning = |name| {
@@ -595,8 +586,8 @@ impl Space {
     }
 }
 
-fn is_smoothness(name: &str) -> bool {
-    name.starts_with("smoothness")
+pub fn is_smoothness(model: &Model, index: usize) -> bool {
+    model.names().nth(index).is_some_and(|name| name.starts_with("smoothness"))
 }
 
 /// `x + share * step`.
