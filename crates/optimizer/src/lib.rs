@@ -140,6 +140,9 @@ pub struct Leads {
     /// Sought only for a test or an interval.
     #[serde(default)]
     doubtful: Vec<Doubtful>,
+    /// Whether the warm start had all the data, and has made the [second starts](Peaks::try_again) itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_tried_again: bool,
 }
 
 /// A field that the data hardly tell from none, so that its range and shape may be those of a peak of chance. See
@@ -291,6 +294,7 @@ impl Search {
         let query =
             Query { purpose: Purpose::Climb(0), model: first.scaled(1.0 / factor), factor, is_best: false };
         let mut peaks = Peaks::new(self.peaks.first().clone().starting_at(query.model, correction));
+        peaks.has_tried_again = leads.has_tried_again;
         for rival in &leads.rivals {
             peaks.add(Climb::from(&first.with_values(rival), space.clone(), TOLERANCE));
         }

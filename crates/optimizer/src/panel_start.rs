@@ -16,9 +16,11 @@ use tile::dot;
 use tile::watch::unless_outgrown;
 use tokio_util::sync::CancellationToken;
 
+use super::peaks::Peaks;
+use super::scales::Scales;
 use super::scoring::{Climb, Next, longest};
 use super::space::{Space, moved};
-use super::{Leads, Search, Start, Value};
+use super::{DEFAULT_EVALUATIONS, Leads, Search, Start, TOLERANCE, Value};
 
 /// The stations and the rows of each sample. One is used only if the data has several times its stations, but for the first.
 const SAMPLES: [(usize, usize); 2] = [(24, 3_600), (80, 24_000)];
@@ -68,7 +70,7 @@ impl Search {
     ) -> Start {
         let space = self.space();
         let ground = Ground { design: design.into(), space, stop };
-        let (mut peaks, rows) = (self.peaks_of_samples(&marked, &ground), dataset.len());
+        let ((mut peaks, has_tried_again), rows) = (self.peaks_of_samples(&marked, &ground), dataset.len());
         let restricted = self.options.mean.as_ref().is_some_and(|mean| mean.reml);
         // A draft that the node cannot hold is tried on fewer threads, and then on fewer stations. The fit can do without one.
         let (mut most_rows, mut threads) = (Draft::MOST_ROWS, threads);
@@ -82,12 +84,15 @@ impl Search {
             it.model.scaled(self.factor_for(it.loglik, Some(super::VOUCHING[0])))
         });
         let rivals = peaks.iter().skip(1).map(|it| it.model.values().to_vec()).collect();
-        Start { leads: Some(Leads { rivals, ..Leads::default() }), ..model.into() }
+        Start { leads: Some(Leads { rivals, has_tried_again, ..Leads::default() }), ..model.into() }
     }
 
-    /// The highest first.
-    fn peaks_of_samples(&self, marked: &MarkedSites, ground: &Ground) -> Vec<Value> {
+    /// The highest first; and whether a sample was as good as the data, so that the second starts were made on it.
+    fn peaks_of_samples(&self, marked: &MarkedSites, ground: &Ground) -> (Vec<Value>, bool) {
         let (sites, mut peaks) = (marked.site_numbers().count, Vec::<Value>::new());
+        // A sample's likelihood takes the mean as known.
+        let has_plain_mean =
+            ground.design.terms() <= 1 && self.options.mean.as_ref().is_none_or(|it| !it.reml);
         for (nth, (stations, rows)) in SAMPLES.into_iter().enumerate() {
             // Stations with few rows each can be more, for the same work.
             let affordable =
@@ -100,15 +105,18 @@ impl Search {
             };
             let sample = Sample::new(&ground.space.guess, marked, stations, rows);
             let weight = marked.sites().len() as f64 / sample.rows() as f64;
-            let found = ground.peaks(
-                &|(model, design, by)| sample.likelihood(model, &design, by),
-                (weight, CLIMB),
-                0.0,
-                starts,
-            );
+            let likelihood: Likelihood = &|(model, design, by)| sample.likelihood(model, &design, by);
+            let found = ground.peaks(likelihood, (weight, CLIMB), 0.0, starts);
             peaks = found.iter().filter_map(|peak| Some(peak.best()?.value.clone())).collect();
+            if weight == 1.0
+                && has_plain_mean
+                && let Some(summit) = ground.summit(likelihood, &peaks, &self.scales)
+            {
+                peaks[0] = summit;
+                return (peaks, true);
+            }
         }
-        peaks
+        (peaks, false)
     }
 
     /// Any start of the user's, the guess without that, and others in which the field reaches further, changes at once, or outlasts the drift.
@@ -143,6 +151,10 @@ fn steadied(value: Value, climb: &Climb, jitter: f64) -> Value {
         best.value.loglik + dot(&best.local.gradient, &step).midpoint(dot(&point.local.gradient, &step));
     let is_believed = (implied - point.value.loglik).abs() < jitter && longest(&step) < SHORT_STEP;
     Value { loglik: if is_believed { implied } else { point.value.loglik }, ..point.value }
+}
+
+fn singular() -> Error {
+    Error::new(Code::Inaccurate, "it is singular")
 }
 
 /// A climb's best value, but with the model where one more step would end.
@@ -187,7 +199,7 @@ impl Ground<'_> {
             for _ in 0..most {
                 let (&Next::Try(model), false) = (climb.next(), self.stop.is_cancelled()) else { break };
                 let value = self.evaluate(likelihood, model).map(|value| steadied(value, &climb, jitter));
-                climb.tell(value.ok_or_else(|| Error::new(Code::Inaccurate, "it is singular")));
+                climb.tell(value.ok_or_else(singular));
             }
             if climb.best().is_some() {
                 ends.push(climb);
@@ -202,6 +214,21 @@ impl Ground<'_> {
             }
         }
         peaks.into_iter().take(RIVALS.1).cloned().collect()
+    }
+
+    /// Where the fit's own climbs from these `starts` would end, with their second starts.
+    fn summit(&self, likelihood: Likelihood, starts: &[Value], scales: &Scales) -> Option<Value> {
+        let mut climbs = starts.iter().map(|it| Climb::from(&it.model, self.space.clone(), TOLERANCE));
+        let mut peaks = Peaks::new(climbs.next()?);
+        climbs.for_each(|rival| peaks.add(rival));
+        while let Some(&(nth, model)) = peaks.wanted().first()
+            && peaks.evaluations() < DEFAULT_EVALUATIONS as usize
+            && !self.stop.is_cancelled()
+        {
+            peaks.tell(nth, self.evaluate(likelihood, model).ok_or_else(singular));
+            peaks.try_again(scales);
+        }
+        Some(peaks.summit()?.best()?.value.clone())
     }
 
     fn evaluate(&self, likelihood: Likelihood, model: Model) -> Option<Value> {

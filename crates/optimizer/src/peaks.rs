@@ -18,7 +18,7 @@ const AS_HIGH: f64 = 0.02;
 pub struct Peaks {
     climbs: Vec<Climb>,
     /// Whether it has looked for [second starts](Self::try_again).
-    has_tried_again: bool,
+    pub has_tried_again: bool,
 }
 
 impl Peaks {

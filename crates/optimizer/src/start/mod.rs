@@ -171,7 +171,11 @@ impl Search {
         let rivals =
             values(climbs[1..].iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect());
         let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
-        Some(Start { model, correction, leads: Some(Leads { rivals, under, ends, doubtful }) })
+        Some(Start {
+            model,
+            correction,
+            leads: Some(Leads { rivals, under, ends, doubtful, has_tried_again: false }),
+        })
     }
 }
 
