@@ -9,11 +9,11 @@ Found by independent testing of those fixes, before their release. The cases are
 | One wild value among rows that are set aside drags the shift down | It makes all rows of that noise count as sound (`optimizer/src/shift.rs`) | mended: it takes a third of them | `one_wild_value_among_rows_set_aside_drags_the_shift_down` |
 | A test's statistic is too large where the smoothness is below 0.05 | The bound gives way only for the fit's own climb | [mended](bug-least-smoothness.md) | `a_test_stops_on_the_least_smoothness_that_a_fit_passes` |
 | So an interval of the nugget wrongly leaves out 0, in 12 of 29 noisy fields | The same | mended | `an_interval_stops_on_the_least_smoothness_that_a_fit_passes` |
-| Two wholly faulty sensors of 14 are not flagged | By reading, their neighbours inflate the median in `queries/src/screening/misfits.rs` | open | `two_faulty_sensors_hide_each_other_in_a_small_network` |
+| Two wholly faulty sensors of 14 are not flagged | By reading, their neighbours inflate the median in `queries/src/screening/misfits.rs` | [mended](bug-faults-hide-each-other.md) | `two_faulty_sensors_hide_each_other_in_a_small_network` |
 | A prediction that 555d46dc answered is `too_large` | Where rounding may spoil a variance, it is made again in double-double, whether or not that fits. We kept that, since the old bug was a wrong number. Only `duties.rs` knows the nodes' memory, and it no longer has the first answer | open | `a_prediction_is_refused_for_digits_that_do_not_fit` |
 | A voter on a new, read-only disk is ready, so the next disk is replaced and the cluster stops | Readiness does not ask whether a voter has a ledger | mended: it asks | `a_voter_whose_new_disk_is_read_only_is_ready` |
 | A node of 555d46dc that returns after the others were upgraded cannot vote, and hangs work on over eight parts until it is upgraded | Format 18's rules come into force once all members are upgraded, and an older node may still join | open | none: it takes that release |
 | A finished map was thrown away when the record was nearly full | Its file counted as a new dataset | mended: a run's result is exempt | `a_nearly_full_record_throws_a_finished_map_away` |
 
-Leads without a case: faults of +1,000 often leave a screening unfinished, with a warning. A panel's fit can take 56 evaluations where it took one, so a small `--max-evaluations` may end it unconverged.
+Two leads are mended: [faults of +1,000](bug-faults-hide-each-other.md), and [a small panel's evaluations](bug-second-starts-use-up-the-limit.md). These had no case:
 `fixed=fit.parameters._asdict()` loses the nuggets' labels. Python drops the square in `h*w*h`. R's `update()` takes a constant's present value. Datasets leave 8 MiB free, where the ledger's reserve wants 16.

@@ -1,4 +1,4 @@
-# A sensor that was off in all its rows was never flagged (mended; the variances beside a fault are open)
+# A sensor that was off in all its rows was never flagged
 
 **Found by.** The design's own [list of gaps](screening.md), which an independent review took up.
 
@@ -6,11 +6,8 @@
 
 **Cause.** Stretches had at most 64 rows, and the sensor's own level explains any of those. A fit with that sensor also inflates `effect_variance`, so that among `S` sensors it is never over `sqrt(S)` standard errors out.
 
-**Fix.** All of a sensor's rows are a stretch too. Its spread is read off the median of the sensors with about as many rows. That may be below the model's, as far as it is beyond chance, and down to half.
+**Fix.** All of a sensor's rows are a stretch too. Its spread is read off the median of the sensors with about as many rows. That may be below the model's, as far as it is beyond chance, and down to [a quarter](bug-faults-hide-each-other.md).
 
-**Still open.** The last round takes the shifts as known. So a sound row beside a fault has the variance that it would have if the fault were sound, and some of its own value leaks into its prediction.
-The right answer needs one more round with the flagged rows set aside by a known noise, which the method for large panels does not take. That was not built.
-
-**Tests.** `numbers/a_sensor_that_is_off_in_all_its_rows_is_never_flagged`. `numbers/a_screening_gives_too_small_a_variance_beside_a_fault` is expected to fail.
+**Tests.** `numbers/a_sensor_that_is_off_in_all_its_rows_is_never_flagged`.
 
 Cost: one more pass of the small filters in each round.

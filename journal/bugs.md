@@ -415,6 +415,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
 - [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
+- [Faulty sensors hid each other, and gross faults left a screening unfinished](bug-faults-hide-each-other.md)
+- [A screening gave too small a variance beside a fault](bug-variance-beside-a-fault.md)
+- [A small panel's second starts used up its limit of evaluations](bug-second-starts-use-up-the-limit.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
 - [No test noticed a missing term of the bound](bug-untested-terms.md)

@@ -31,6 +31,6 @@ Two of the three runs had a suspect left after twelve rounds, so the limit is no
 ## Not done
 
 - Each round makes the same factor again, and on every node loads all the rows. Kept variances and [a solve alone](next-hour.md) would do.
-- The variances are those of all the rows, so beside a fault they are a little too small.
+- A flagged row is predicted as if every shift were known. [The sound rows no longer are](bug-variance-beside-a-fault.md).
 
 At first a screening showed the log-likelihood of its mended values as the dataset's: -709 for -1,382, with a bound of 4e-10. It now shows none once a row is flagged, and takes no gradient.

@@ -4,6 +4,7 @@ import maps
 import numpy as np
 import pandas as pd
 import pytest
+from calibration import IN_TIME, NETWORK, SCENES, Scene, drawn, fitted
 from cluster import as_flags, cholla, printed, refusal
 from regression import BOTH, PARAMETERS, covariance, draw, open_fit, sites
 
@@ -50,3 +51,51 @@ def test_the_shell_finds_a_stretch_of_one_sensor_under_a_transform(tmp_path):
     assert summary["flagged"] == list(1 + np.flatnonzero(is_flagged)) and "by_site" in summary
     assert (is_flagged != is_faulty).sum() <= 4
     assert "cannot be used with" in cholla(*words, "--screen", "--folds=3").stderr
+
+
+def small_network(seed, sensors, days, size):
+    """14 sensors on 90 days, the first few of which are off on some; and which rows those are."""
+    table, _ = drawn(np.random.default_rng(seed), Scene(NETWORK, "", {"covariance": "network"}, 14, 90))
+    is_faulty = (table.group < sensors) & table.time.isin(days)
+    return table.assign(value=table.value + size * is_faulty), is_faulty
+
+
+def assert_flags(cluster, table, point, is_faulty):
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), point, covariance="network", mean={}, screen=4)
+    is_flagged = found.flagged > 0
+    assert "warnings" not in evaluation["prediction"]
+    assert is_flagged[is_faulty].all() and is_flagged[~is_faulty].sum() <= 3
+
+
+@pytest.mark.parametrize("days", [range(30, 50), range(10, 80), range(90)], ids=len)
+def test_it_settles_beside_several_gross_faults(cluster, days):
+    for seed in range(2):
+        table, is_faulty = small_network(seed, 3, days, 100)
+        assert_flags(cluster, table, NETWORK, is_faulty)
+
+
+def test_two_faulty_sensors_do_not_hide_behind_the_fit_that_they_inflate(cluster):
+    table, is_faulty = small_network(0, 2, range(90), 100)
+    assert_flags(cluster, table, fitted(cluster, table, covariance="network", mean={})["parameters"], is_faulty)
+
+
+WITH_FAULTS = {name: SCENES[name] for name in ("range_noise", "ratio", "replicates", "bivariate", "effects")} | {
+    "logs_and_terms": Scene(SCENES["shift"].truth, "", levels=5),
+    "spacetime": Scene(IN_TIME, "", {"covariance": "spacetime"}, 25, 10),
+    "network": Scene(NETWORK, "", {"covariance": "network"}, 25, 10),
+}
+
+
+@pytest.mark.parametrize("name", WITH_FAULTS)
+def test_sound_rows_are_predicted_as_if_the_flagged_ones_were_dropped(cluster, name):
+    scene = WITH_FAULTS[name]
+    table, options = drawn(np.random.default_rng(0), scene)
+    faulty = [*range(10), 44] if scene.times == 10 else [0, 44]
+    table.loc[faulty, "value"] += 5000 if "shift" in scene.truth else 20
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), scene.truth, screen=4, **options)
+    assert list(np.flatnonzero(found.flagged)) == faulty and "warnings" not in evaluation["prediction"]
+    _, right = maps.run(cluster, open_fit(cluster, table.drop(faulty)), scene.truth, **options)
+    sound = found.drop(faulty).reset_index()
+    assert abs(sound.variance / right.variance - 1).max() < 1e-3
+    assert (abs(sound["mean"] - right["mean"]) / right.variance**0.5).max() < 1e-3
+    assert ((table.value - found["mean"]) / found.variance**0.5)[faulty].min() > 10

@@ -42,7 +42,12 @@ pub struct Evaluation {
 
 impl Evaluation {
     /// Orders the sites if that is not yet done, and sets the error budget.
-    pub fn new(problem: &Problem, mut attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
+    pub fn new(problem: &Problem, attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
+        let other = attempt.keeping_all_rows();
+        Self::of(problem, attempt, gang).or_else(|why| Self::of(problem, other.ok_or(why)?, gang))
+    }
+
+    fn of(problem: &Problem, mut attempt: Attempt, gang: Gang) -> Result<Self, Refusal> {
         if attempt.follows_damage() {
             problem.forget();
         }
@@ -225,7 +230,12 @@ impl Evaluation {
     pub fn verdict(&self, ending: &Ending) -> Verdict {
         let mut spent = self.attempt.spent.clone();
         spent.add(&ending.tally);
-        let verdict = self.conclude(ending, spent.clone());
+        let verdict = match self.conclude(ending, spent.clone()) {
+            Verdict::Refused(_) if let Some(next) = self.attempt.keeping_all_rows() => {
+                Verdict::Again(Attempt { spent: spent.clone(), ..next })
+            }
+            verdict => verdict,
+        };
         let is_intact =
             self.trusted.is_intact() && ending.sums.iter().all(Intact::is_intact) && ending.map.is_intact();
         match is_intact {
@@ -314,7 +324,8 @@ impl Evaluation {
         };
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let mut prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
-        let rows = &self.trusted.sources[usize::from(!self.attempt.screening.is_empty())].dataset;
+        let is_mended = !self.attempt.screening.is_empty() && !self.attempt.screening.drops_rows();
+        let rows = &self.trusted.sources[usize::from(is_mended)].dataset;
         match prediction.as_mut().map_or(Ok(None), |left_out| self.attempt.screened(left_out, rows)) {
             Ok(None) => {}
             Ok(Some(next)) => return Verdict::Again(Attempt { spent, ..next }),

@@ -52,6 +52,8 @@ pub struct Dataset {
     thinning: u64,
     /// How the sites were placed, unless they are as the file has them.
     placement: Option<(Arc<MarkedSites>, Metric)>,
+    /// The dataset that it was [selected](Self::select) from, and its rows there.
+    chosen_from: Option<Arc<(Self, Sealed<Vec<u32>>)>>,
 }
 
 impl Dataset {
@@ -79,6 +81,7 @@ impl Dataset {
             source,
             thinning,
             placement: None,
+            chosen_from: None,
         })
     }
 
@@ -115,18 +118,45 @@ impl Dataset {
         placement: Option<(Arc<MarkedSites>, Metric)>,
     ) -> Self {
         let axes = axes_among(axes).expect("they are those of a dataset");
-        Self { sites, values: Vec::new().into(), axes, source: Arc::new(Vec::new()), thinning: 1, placement }
+        Self {
+            sites,
+            values: Vec::new().into(),
+            axes,
+            source: Arc::new(Vec::new()),
+            thinning: 1,
+            placement,
+            chosen_from: None,
+        }
     }
 
     /// The same rows, [placed](MarkedSites::place) for a model.
     pub fn placed(&self, marked: Arc<MarkedSites>, metric: Metric) -> Result<Self, DataError> {
         let (sites, values, source) = (marked.place(&metric)?, self.values.clone(), self.source.clone());
-        Ok(Self { sites, values, source, placement: Some((marked, metric)), ..*self })
+        Ok(Self {
+            sites,
+            values,
+            source,
+            placement: Some((marked, metric)),
+            chosen_from: self.chosen_from.clone(),
+            ..*self
+        })
     }
 
     /// The same rows with other values.
     pub fn with_values(&self, values: Vec<f64>) -> Self {
         Self { values: values.into(), ..self.clone() }
+    }
+
+    /// Only these rows, of which there must be some. They keep the centre and the kinds that they have among all.
+    pub fn select(&self, rows: Vec<u32>) -> Self {
+        Self {
+            sites: self.sites.select(&rows),
+            values: Vec::from_iter(rows.iter().map(|&row| self.values[row as usize])).into(),
+            source: self.source.clone(),
+            placement: None,
+            chosen_from: Some(Arc::new((self.clone(), rows.into()))),
+            ..*self
+        }
     }
 
     /// These rows, each of which stands for a [station](Sites::station). The file's other columns are still those of all rows.
@@ -141,6 +171,7 @@ impl Dataset {
             axes: self.axes,
             source: self.source.clone(),
             placement: None,
+            chosen_from: self.chosen_from.clone(),
             thinning: self.thinning,
         }
     }
@@ -261,7 +292,11 @@ impl Dataset {
 
     /// Parses any columns of the file, such as covariates, in one pass.
     pub fn columns(&self, names: &[String]) -> Result<Vec<Vec<f64>>, DataError> {
-        columns::read(&*self.source, self.thinning, names, measurement)
+        let Some((all, rows)) = self.chosen_from.as_deref() else {
+            return columns::read(&*self.source, self.thinning, names, measurement);
+        };
+        let chosen = |column: Vec<f64>| rows.iter().map(|&row| column[row as usize]).collect();
+        Ok(all.columns(names)?.into_iter().map(chosen).collect())
     }
 
     fn table(&self) -> Result<Table<'_>, DataError> {
@@ -274,6 +309,8 @@ impl MarkedSites {
     pub fn read(dataset: &Dataset, marks: &Marks, has_time: bool) -> Result<Self, DataError> {
         if marks.centre.is_some() && !dataset.is_geographic() {
             return Err(DataError::CentreInPlane);
+        } else if let Some((all, rows)) = dataset.chosen_from.as_deref() {
+            return Ok(Self::read(all, marks, has_time)?.select(rows));
         }
         let column = |name: &str, domain| {
             Ok(columns::read(&*dataset.source, dataset.thinning, &[name.into()], domain)?.remove(0))
@@ -286,6 +323,7 @@ impl Intact for Dataset {
     fn is_intact(&self) -> bool {
         self.sites.is_intact()
             && self.values.is_intact()
+            && self.chosen_from.as_ref().is_none_or(|it| it.0.is_intact() && it.1.is_intact())
             && self.placement.as_ref().is_none_or(|it| it.0.is_intact())
     }
 }

@@ -327,10 +327,18 @@ impl Attempt {
         if self.screening.is_empty() {
             return Ok(None);
         }
-        let values = self
-            .screening
-            .mended((rows.dataset().values(), &self.marked(rows.dataset())?), &self.request.model);
-        Ok(Some(Problem::new(rows.dataset().with_values(values))))
+        let (rows, model, screening) = (rows.dataset(), &self.request.model, &self.screening);
+        let marked = self.marked(rows)?;
+        Ok(Some(Problem::new(match screening.drops_rows() {
+            true => rows.select(screening.sound_rows(&marked, model)),
+            false => rows.with_values(screening.mended((rows.values(), &marked), model)),
+        })))
+    }
+
+    /// What follows a refusal, if that may be for the lack of the rows that its screening has dropped.
+    pub(crate) fn keeping_all_rows(&self) -> Option<Self> {
+        let again = || Self { screening: self.screening.keeping_all_rows(), ..self.clone() };
+        self.screening.drops_rows().then(again)
     }
 
     /// The next round of its screening, if the one in which each of the `rows` was `left_out` is not the last.

@@ -16,13 +16,16 @@ const MEDIAN_SIZE: f64 = 0.6745;
 /// Three standard errors of a variance that is read off a median of squares, times the root of their number.
 const BY_CHANCE: f64 = 7.0;
 /// Whole sensors are believed to vary by at least this share of what the model says. A mean with a term for each leaves no spread at all.
-const LEAST_OF_WHOLES: f64 = 0.25;
+const LEAST_OF_WHOLES: f64 = 1.0 / 16.0;
 
 /// From a length of 1 on, given the `squares` of the standardized sums of each length. Only lengths that have one are tested.
+/// That of a mended stretch is infinite.
 pub fn of_lengths(series: &Series, squares: Vec<Vec<f64>>) -> Vec<f64> {
     let mut misfits = vec![1.0];
-    for (squares, length) in squares.into_iter().zip(1..).skip(1) {
+    for (mut squares, length) in squares.into_iter().zip(1..).skip(1) {
         let room = series.sensors.iter().map(|own| own.len() / length).sum::<usize>();
+        let mended = squares.extract_if(.., |square| square.is_infinite()).count();
+        squares.extend(std::iter::repeat_n(f64::INFINITY, mended.min(squares.len() / 2)));
         let Some(median) = median(squares) else { break };
         misfits.push(match length {
             _ if room >= FEWEST_STRETCHES => {
@@ -42,10 +45,13 @@ pub fn of_wholes(series: &Series, sums: &[[f64; 2]]) -> Vec<Option<f64>> {
     let among = |fewest_rows: &usize| {
         let peers =
             izip!(&series.sensors, sums).filter(|(own, sums)| own.len() >= *fewest_rows && sums[1] > 0.0);
-        let squares = Vec::from_iter(peers.map(|(_, [sum, variance])| sum * sum / variance));
-        let count = Some(squares.len()).filter(|&count| count >= FEWEST_SENSORS)?;
-        let shown = median(squares)? / MEDIAN_SIZE.powi(2);
-        Some(shown.max((shown * (1.0 + BY_CHANCE / (count as f64).sqrt())).clamp(LEAST_OF_WHOLES, 1.0)))
+        let scores = Vec::from_iter(peers.map(|(_, [sum, variance])| sum / variance.sqrt()));
+        let count = Some(scores.len()).filter(|&count| count >= FEWEST_SENSORS)?;
+        // Faulty sensors move the estimated mean, and with it all the others alike.
+        let centre = median(scores.clone())?;
+        let shown = median(scores.iter().map(|it| (it - centre).powi(2)).collect())? / MEDIAN_SIZE.powi(2);
+        let by_chance = BY_CHANCE / (count as f64).sqrt();
+        Some((shown - by_chance).max((shown * (1.0 + by_chance)).clamp(LEAST_OF_WHOLES, 1.0)))
     };
     let mut known = HashMap::new();
     let of_sensor =

@@ -4,6 +4,8 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::stretches::median;
+
 /// So many of a sensor's longest runs of one shift may turn out to be its sound rows.
 const RUNS: usize = 8;
 /// What the logarithm of a fault's length costs. At the usual limit, it takes three standard errors to prefer one of ten times the rows.
@@ -39,6 +41,11 @@ impl Shifted {
     pub fn is_faulty(&self) -> bool {
         self.total.abs() > self.largest / 2.0
     }
+}
+
+/// The median shift of a sensor's `rows`.
+pub fn of_most(rows: &[Shifted]) -> f64 {
+    median(rows.iter().map(|row| row.total).collect()).expect("a sensor has a row")
 }
 
 /// The shift of a whole sensor that makes some of its shifted `rows` the sound ones, if that explains it best.

@@ -13,7 +13,7 @@ use itertools::{Itertools, iproduct, izip};
 
 use super::series::Series;
 
-/// The most rows of a stretch, unless it has its sensor's first row or last.
+/// Every stretch of up to so many rows is tested.
 pub const LONGEST: usize = 64;
 /// The sensors of that small network.
 const NEAREST: usize = 8;

@@ -1,0 +1,225 @@
+//! What one round of leave-one-out says of each stretch of a sensor's rows.
+
+use std::collections::HashMap;
+use std::ops::Range;
+
+use covariance::Model;
+use itertools::{Itertools, izip};
+
+use super::series::Series;
+use super::shifts::{self, Shifted};
+use super::stretches::{self, LONGEST, Mode};
+use super::{Screening, Suspect, TRIALS, misfits};
+use crate::Prediction;
+
+/// There are many more stretches than rows, so their limit is this many times as high.
+const FOR_STRETCHES: f64 = 1.5;
+/// A long stretch reaches an end of its sensor's rows, or lies between two of so many largest jumps in them.
+const JUMPS: usize = 8;
+
+/// What one round says of one stretch.
+#[derive(Clone, Copy)]
+pub struct Judgement {
+    /// What is left of its shift.
+    pub shift: f64,
+    /// The size of shift that is just on the limit.
+    pub on_limit: f64,
+    /// The same if no misfit raised it.
+    on_models_limit: f64,
+    /// Its limit over that of one row.
+    factor: f64,
+}
+
+impl Judgement {
+    /// The excess of a single row that would gain as much likelihood beyond its limit as this `shift` does. A gross fault is
+    /// stronger than any stretch that it makes look wrong, though its own excess may be less.
+    fn strength(&self, shift: f64) -> f64 {
+        let excess = shift.abs() / self.on_models_limit;
+        if excess > 1.0 { (1.0 + self.factor.powi(2) * (excess * excess - 1.0)).sqrt() } else { excess }
+    }
+
+    /// The suspect that would take this `shift`.
+    pub(super) fn suspect(&self, sensor: usize, places: Range<usize>, shift: f64) -> Suspect {
+        let (excess, strength) = (shift.abs() / self.on_limit, self.strength(shift));
+        Suspect { sensor, places, excess, strength, shift, fault: None }
+    }
+}
+
+/// What one round says of every stretch.
+pub struct Evidence<'a> {
+    pub series: &'a Series<'a>,
+    /// For each sensor.
+    modes: Vec<Vec<Mode>>,
+    /// At each place, the entry of `x` and its variance.
+    entries: Vec<[f64; 2]>,
+    /// The [`misfits`] of stretches, from a length of 1 on.
+    misfits: Vec<f64>,
+    /// At each place, the variance for its sensor's rows up to there, and from there on.
+    ends: Vec<[f64; 2]>,
+    /// The misfit of each sensor as a whole. Without one, only its short stretches are tested.
+    pub wholes: Vec<Option<f64>>,
+    /// The variance of each stretch that has a shift, or has just had one.
+    pub of_known: HashMap<Range<usize>, f64>,
+    /// For each sensor, what has been [measured](Screening::measured) of its stretches.
+    pub measured: Vec<Vec<(Range<usize>, f64)>>,
+}
+
+impl<'a> Evidence<'a> {
+    pub fn new(
+        series: &'a Series,
+        (values, model): (&[f64], &Model),
+        left_out: &Prediction,
+        so_far: &Screening,
+    ) -> Self {
+        let entry = |&row: &usize| match left_out.variance[row].recip() {
+            0.0 => [0.0; 2],
+            precision => [(model.to_gaussian(values[row]) - left_out.mean[row]) * precision, precision],
+        };
+        let modes = stretches::modes(series, model);
+        let evidence = Self {
+            series,
+            ends: (0..modes.len()).flat_map(|it| stretches::of_ends(series, (it, &modes[it]))).collect(),
+            modes,
+            entries: series.rows.iter().map(entry).collect(),
+            misfits: Vec::new(),
+            wholes: Vec::new(),
+            of_known: HashMap::new(),
+            measured: vec![Vec::new(); series.sensors.len()],
+        };
+        let known = so_far.faults.iter().map(|it| &it.0).chain(so_far.steps.iter().map(|it| &it.0));
+        let known = known.into_group_map_by(|places| places.start);
+        let (mut squares, mut of_known) = (vec![Vec::new(); LONGEST], HashMap::new());
+        let shifted = Shifted::by(so_far.faults.iter(), series.rows.len());
+        for (sensor, own) in series.sensors.iter().enumerate() {
+            evidence.each_start(sensor, |start, all| {
+                for &places in known.get(&start).into_iter().flatten() {
+                    let variance =
+                        evidence.of_long(sensor, places).unwrap_or_else(|| all[places.len() - 1][1]);
+                    of_known.insert(places.clone(), variance);
+                }
+                for (&[sum, variance], squares, length) in izip!(all, &mut squares, 1_usize..).skip(1) {
+                    if variance > 0.0 && (start - own.start).is_multiple_of(length.div_ceil(2)) {
+                        // A sum that a shift has made small was among the largest.
+                        let is_mended = 2 * shifted[start + length / 2].longest > length;
+                        squares.push(if is_mended { f64::INFINITY } else { sum * sum / variance });
+                    }
+                }
+            });
+        }
+        let sums = series.sensors.iter().map(|own| {
+            let variance = evidence.ends[own.start][1];
+            [evidence.sum(own) + variance * shifts::of_most(&shifted[own.clone()]), variance]
+        });
+        let wholes = misfits::of_wholes(series, &sums.collect_vec());
+        Self { misfits: misfits::of_lengths(series, squares), wholes, of_known, ..evidence }
+    }
+
+    /// Gives `visit` each place of a sensor, with the sum of `x` and its variance for each stretch that begins there.
+    fn each_start(&self, sensor: usize, mut visit: impl FnMut(usize, &[[f64; 2]])) {
+        let with_sums = |start: usize, variances: &[f64]| {
+            let (mut all, mut sum) = ([[0.0; 2]; LONGEST], 0.0);
+            for (sums, entry, &variance) in izip!(&mut all, &self.entries[start..], variances) {
+                sum += entry[0];
+                *sums = [sum, variance];
+            }
+            visit(start, &all[..variances.len()]);
+        };
+        stretches::each_start(
+            self.series,
+            (sensor, &self.modes[sensor]),
+            |place| self.entries[place][1],
+            with_sums,
+        );
+    }
+
+    /// The variance for a whole sensor, or for over [`LONGEST`] of its rows. Nothing for any other stretch.
+    pub fn of_long(&self, sensor: usize, places: &Range<usize>) -> Option<f64> {
+        let own = &self.series.sensors[sensor];
+        let is_long = places.len() > LONGEST || places == own && own.len() > 1;
+        // This takes the sums before the stretch and after it to be uncorrelated.
+        is_long.then(|| self.ends[places.start][1] + self.ends[places.end - 1][0] - self.ends[own.start][1])
+    }
+
+    pub fn sum(&self, places: &Range<usize>) -> f64 {
+        self.entries[places.clone()].iter().map(|entry| entry[0]).sum()
+    }
+
+    /// What the variance of a sensor's stretch is multiplied by. It is 1 unless that stretch has been measured, or one much like it.
+    fn correction(&self, sensor: usize, places: &Range<usize>) -> f64 {
+        let likeness = |other: &Range<usize>| {
+            let shared = places.end.min(other.end).saturating_sub(places.start.max(other.start));
+            shared as f64 / places.len().max(other.len()) as f64
+        };
+        let all = self.measured[sensor].iter().map(|(other, factor)| (likeness(other), *factor));
+        all.filter(|it| it.0 > 0.5).max_by(|a, b| a.0.total_cmp(&b.0)).map_or(1.0, |it| it.1)
+    }
+
+    /// Of a sensor's stretch with this sum and variance.
+    pub fn judge(
+        &self,
+        sensor: usize,
+        places: &Range<usize>,
+        [sum, variance]: [f64; 2],
+        limit: f64,
+    ) -> Judgement {
+        let of_length = self.misfits[places.len().min(self.misfits.len()) - 1];
+        let misfit = match self.wholes[sensor] {
+            Some(of_whole) if *places == self.series.sensors[sensor] => of_whole,
+            Some(of_whole) if places.len() > LONGEST => of_whole.max(of_length),
+            _ => of_length,
+        };
+        let (correction, variance) =
+            (self.correction(sensor, places), self.of_long(sensor, places).unwrap_or(variance));
+        let factor = if places.len() > 1 { FOR_STRETCHES } else { 1.0 };
+        let on_limit = |misfit: f64| {
+            factor * limit * (correction.max(misfit).max(1.0) * misfit.min(1.0) / variance.max(0.0)).sqrt()
+                / correction
+        };
+        let shift = if variance > 0.0 { sum / (variance * correction) } else { 0.0 };
+        Judgement { shift, on_limit: on_limit(misfit), on_models_limit: on_limit(misfit.min(1.0)), factor }
+    }
+
+    /// For each place, the strongest stretch that begins there, and for each sensor the strongest long one; if worth a [trial](TRIALS).
+    pub(super) fn suspects(&self, limit: f64) -> Vec<Suspect> {
+        let mut suspects = Vec::new();
+        for (sensor, own) in self.series.sensors.iter().enumerate() {
+            let suspect = |(places, sums): (Range<usize>, [f64; 2])| {
+                let judged = self.judge(sensor, &places, sums, limit);
+                judged.suspect(sensor, places, judged.shift)
+            };
+            self.each_start(sensor, |start, all| {
+                let stretches = (1..=self.misfits.len()).map(|length| start..start + length);
+                suspects.extend(strongest(stretches.zip(all.iter().copied()).map(suspect)));
+            });
+            if self.wholes[sensor].is_some() {
+                let (whole, mut before) = (self.sum(own), 0.0);
+                let cut_at = |place: usize| {
+                    let sides = [(own.start..place, before), (place..own.end, whole - before)];
+                    before += self.entries[place][0];
+                    sides
+                };
+                let jump = |place: usize| (self.entries[place][0] - self.entries[place - 1][0]).abs();
+                let jumps = own.clone().skip(1).k_largest_by(JUMPS, |&a, &b| jump(a).total_cmp(&jump(b)));
+                let between = jumps.sorted().array_combinations().map(|[a, b]| (a..b, self.sum(&(a..b))));
+                let with_variance =
+                    |(places, sum)| self.of_long(sensor, &places).map(|it| (places, [sum, it]));
+                suspects.extend(strongest(
+                    own.clone().flat_map(cut_at).chain(between).filter_map(with_variance).map(suspect),
+                ));
+            }
+        }
+        suspects
+    }
+}
+
+/// The strongest that is over its limit, and the strongest that is only worth a trial.
+fn strongest(suspects: impl Iterator<Item = Suspect>) -> impl Iterator<Item = Suspect> {
+    let mut both = [None, None::<Suspect>];
+    for suspect in suspects.filter(|it| it.strength > 1.0 && it.excess > TRIALS.0) {
+        let known = &mut both[usize::from(suspect.excess > 1.0)];
+        if known.as_ref().is_none_or(|it| suspect.strength > it.strength) {
+            *known = Some(suspect);
+        }
+    }
+    both.into_iter().flatten()
+}

@@ -1,0 +1,89 @@
+//! The end of a screening. The search's rounds take each shift as known, which makes the variances beside a fault too small. So
+//! one more round has the sound rows alone.
+
+use covariance::Model;
+use geometry::MarkedSites;
+use itertools::{Itertools, izip};
+use serde::{Deserialize, Serialize};
+
+use super::Screening;
+use super::series::Series;
+use crate::Prediction;
+
+/// The flagged rows' predictions go through the ledger, which has room for so many.
+const MOST_FLAGGED: usize = 40_000;
+
+/// What a round is for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Searching,
+    /// It predicts the sound rows. These are the means and the variances of the others, each with the bound on its errors.
+    OnSoundRows([(Vec<f64>, f64); 2]),
+    /// The sound rows cannot be taken alone, so the mended values must do.
+    OnMendedRows,
+}
+
+impl Screening {
+    /// Whether this round has only the [sound rows](Self::sound_rows), with their own values.
+    pub fn drops_rows(&self) -> bool {
+        matches!(self.stage, Stage::OnSoundRows(_))
+    }
+
+    /// Those that are not flagged, in order.
+    pub fn sound_rows(&self, marked: &MarkedSites, model: &Model) -> Vec<u32> {
+        let flagged = self.flagged(&Series::new(marked, model));
+        flagged.iter().positions(|&length| length == 0.0).map(|row| row as u32).collect()
+    }
+
+    /// What follows if the sound rows alone were refused.
+    pub fn keeping_all_rows(&self) -> Self {
+        Self { stage: Stage::OnMendedRows, ..self.clone() }
+    }
+
+    /// The last round, unless the search's own last one, in which the rows were `left_out`, is the answer.
+    pub(super) fn after_search(self, left_out: &mut Prediction, series: &Series) -> Option<Self> {
+        let rows = self.flagged(series).iter().positions(|&length| length > 0.0).collect_vec();
+        if self.is_empty() {
+            self.conclude(left_out, series);
+            return None;
+        } else if rows.len() > MOST_FLAGGED || rows.len() == series.rows.len() {
+            self.keeping_all_rows().conclude(left_out, series);
+            return None;
+        }
+        let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
+        let Self { faults, unsettled, .. } = self;
+        Some(Self { stage: Stage::OnSoundRows(kept), faults, unsettled, ..Self::default() })
+    }
+
+    /// Gives the last round's prediction all the rows, their flags and any warnings.
+    pub(super) fn conclude(&self, left_out: &mut Prediction, series: &Series) {
+        let flagged = self.flagged(series);
+        if self.unsettled > 0 {
+            left_out.warnings.push(format!(
+                "the screening stopped with {} suspects left; drop the flagged rows, fit and screen again, or raise the limit",
+                self.unsettled
+            ));
+        }
+        match &self.stage {
+            Stage::Searching => {}
+            Stage::OnSoundRows(kept) => {
+                for ((column, bound), (of_faults, their_bound)) in izip!(columns(left_out), kept) {
+                    let mut kinds = [column.iter(), of_faults.iter()];
+                    let next = |&length: &f64| *kinds[usize::from(length > 0.0)].next().expect("each row has one");
+                    (*column, *bound) = (flagged.iter().map(next).collect(), bound.max(*their_bound));
+                }
+            }
+            Stage::OnMendedRows => left_out.warnings.push(
+                "the flagged rows could not be set aside, so the variances beside them are too small; drop them and validate again"
+                    .into(),
+            ),
+        }
+        left_out.further.push(("flagged".into(), flagged));
+    }
+}
+
+/// The means and the variances, each with its bound.
+fn columns(all: &mut Prediction) -> [(&mut Vec<f64>, &mut f64); 2] {
+    [(&mut all.mean, &mut all.mean_error_bound), (&mut all.variance, &mut all.variance_error_bound)]
+}
