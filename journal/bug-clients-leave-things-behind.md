@@ -14,6 +14,14 @@ Python never ends the loan of a model whose `dataset` was asked for, or which wa
 **Still open.** A fit that the cluster has optimized is kept with its data, so a loop of a thousand `fit()`, `cholla()` or scikit-learn fits is refused unless it deletes them.
 No loan can mend that. The fit's id may be in a saved file or a notebook, or be looked up in a listing later, and a client cannot tell that from a fit that is forgotten. Deleting it would lose a saved result.
 A program's last models stay too. Ending their loans at its exit was tried, and undone: a session's evaluations can be looked up after it has ended, and `tests/clients/test_failover.py` does so.
+
+Two more cures were tried on a real node of 256 MiB, and not kept:
+
+- *Delete only the data.* The fit keeps its estimates, but whoever comes back to it by its id can no longer evaluate or predict on its dataset, which was confirmed as saved.
+- *Lift the two quotas.* The loop then ran to about 12,960 fits, within 146 MiB, and was refused as `unavailable`. One analyst had filled three quarters of [the record](bug-ledgers-memory.md),
+  after which only those who have next to nothing are served. That trades a refusal that names its remedy for one analyst stalling the others.
+
+No finite cluster can keep every fit of every loop, and none may be dropped, so some quota must end it. An operator can raise one analyst's.
 The case is `tests/bugs/memory/a_loop_of_fits_uses_up_an_analysts_quota.py`.
 
 **Tests.** `tests/bugs/memory/one_validation_uses_up_an_analysts_quota.py`, `tests/test_loans.py`, `tests/clients/test_loans_of_models.py`, and others in `test_python.py` and R's `test-validate.R`.

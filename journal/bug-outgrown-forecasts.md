@@ -20,14 +20,8 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 
 ## What is open
 
-- `tests/tight_nodes.py` draws requests for nodes that only just admit them. It has had 97 draws, all on one node, and none passed `--memory` or outlived its cancellation.
-  Of those, 18 were cancelled after 20 s of processor time, 8 were invalid and 6 fitted no node that it tried. It does not check that what `plan` refuses is refused.
-- Its seed 212, a nested model with the effects of 100 groups on 20,000 sites, is planned for 664 MiB, and is stopped there. So it is by 555d46dc.
-  We have not found which term the forecast lacks. The case is `tests/bugs/memory/effects_of_a_hundred_groups_outgrow_their_plan.py`.
-- Three kinds of thread have no watch: those of Vecchia's approximation, those that make records of a stored form for other members, and the tasks that add up sums. The second also start before the run's reservation has come.
+- Two kinds of thread have no watch: those that make records of a stored form for other members, and the tasks that add up sums. The first also start before the run's reservation has come.
 - The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
 - A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
-- Effects of several hundred sites still take gigabytes, [since every tile's sums are kept to the end](effects.md#the-forecast-of-memory). They are summaries, which the engine never frees and a repair may ask for again.
 - Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that.
 - A run keeps its memory for as long as it takes, unless there is a quota of seconds. Small writes to the ledger have no share.
-- More memory can admit less. Each further workspace takes 160 MiB at once from what runs are admitted to (`graph/src/memory.rs`), so with several threads a node of 800 MiB shows less than one of 640.

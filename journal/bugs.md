@@ -424,3 +424,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [A prediction was refused for digits that it could do without](bug-digits-that-do-not-fit.md)
+- [Effects of several hundred sites outgrew a small node](bug-sums-kept-to-the-end.md)
+- [Seven more ways in which a plan and the cluster disagreed](bug-plan-and-cluster-disagree.md)
+- [The results of waiting fits took a voter beyond its memory](bug-results-of-waiting-fits.md)

@@ -67,4 +67,4 @@ Both are now counted, for the levels' vectors only. In MiB, with the gradient, o
 | 500 × 24 | multiscale | 1,654 | 3,503 | 3,962 |
 | 100 × 400 | multiscale | 1,010 | 1,767 | 1,912 |
 
-The cause remains: a sum could be dropped once it has been added. [`network`](network.md) has a station's effect in its state, and takes 330 for 500 × 24.
+A lone node now [drops each sum once it has been added](bug-sums-kept-to-the-end.md). [`network`](network.md) has a station's effect in its state, and takes 330 for 500 × 24.

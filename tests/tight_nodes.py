@@ -1,18 +1,23 @@
-"""Draws requests of every kind, model and method, and gives each to a node that only just admits it.
+"""Draws requests of every kind, model and method, and gives each to a cluster that only just admits it.
 
     python tests/tight_nodes.py FIRST_SEED COUNT
 
-No node may pass its `--memory`, `cholla plan` must agree with admission, and a cancelled fit must stop within seconds.
+No node may pass its `--memory`, `cholla plan` must agree with admission, and cancelled work must stop within seconds.
 """
 
 import bisect
+import contextlib
 import io
+import json
 import random
 import re
 import sys
 import tempfile
 import time
+from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 from cluster import Cluster, Refused, as_flags, metric, printed
@@ -21,19 +26,38 @@ sys.path.append(str(Path(__file__).parent / "bugs/lib"))
 from _node_and_children import Watch, cpu_seconds
 
 POINT = {"variance": 1, "range": 0.1, "smoothness": 0.5, "nugget": 0.1}
-NETWORK = {"static_variance": 0.3, "effect_variance": 0.2, "drift_variance": 0.1, "drift_range": 9}
-COVARIANCES = {
-    None: {},
+OTHER_POINTS = [{"smoothness": 1.3, "nugget": 0.01}, {"range": 0.02, "nugget": 1}, {"smoothness": 2.5, "nugget": 1e-4}]
+FURTHER = {
+    "matern": {},
     "anisotropic": {"ratio": 0.5, "angle": 30},
     "nested": {"variance2": 0.5, "range2": 0.3, "smoothness2": 1.5},
     "spacetime": {"time_range": 3},
     "separable": {"time_range": 3},
-    "network": {"time_range": 3} | NETWORK,
+    "network": {"time_range": 3, "static_variance": 0.3, "effect_variance": 0.2, "drift_variance": 1, "drift_range": 9},
+    "bivariate": {"scale2": 2, "correlation": 0.5, "nugget2": 0.2},
 }
-KINDS = ["loglik", "gradient", "fit", "map", "draws", "leave_one_out", "leave_sites_out", "screen"]
-MEBIBYTES = range(128, 3072, 8)
-# In seconds of the node's processor time: when work is cancelled, and how long it may then go on for each thread.
-CANCELLED_AFTER, LONGEST_AFTER = 20, 5
+COVARIANCES = [*FURTHER, "matern", "matern", "nested,anisotropic", "anisotropic,spacetime", "network,anisotropic"]
+# What each kind of request adds to an evaluation, or to a fit's `optimize`.
+KINDS = {
+    "loglik": {},
+    "gradient": {"gradient": True},
+    "trace": {"trace": True},
+    "batch": {},
+    "fit": {},
+    "fit with inference": {"standard_errors": True, "intervals": ["range"], "test": {"smoothness": 0.5}},
+    "listed sites": {},
+    "map": {"interval": "field", "limit": 1},
+    "map twice": {"map_only": True},
+    "map with draws": {"draws": 20},
+    "map of regions": {"regions": {"column": "group", "percentile": 90}, "draws": 30},
+    "leave_one_out": {"leave_one_out": True},
+    "leave_sites_out": {"leave_sites_out": True},
+    "screen": {"leave_one_out": True, "screen": 4},
+}
+# The nodes that are tried, in MiB.
+SMALLEST, LARGEST = 128, 3072
+# How many seconds of processor time each worker may take after a cancellation.
+LONGEST_AFTER = 5
 
 
 def csv(columns):
@@ -42,121 +66,235 @@ def csv(columns):
     return file.getvalue()
 
 
-def table(seed, stations, times, covariates, levels, gaps=0.0):
-    rng = np.random.default_rng(seed)
-    station, hour = np.repeat(np.arange(stations), times), np.tile(np.arange(times), stations)
-    x, y = rng.random((2, stations))[:, station] ** (1 + seed % 2)
-    columns = {"x": x, "y": y, "time": hour, "group": station % levels, "copy": station % 3}
-    columns |= {f"c{nth}": rng.random(len(x)) for nth in range(covariates)} | {"noise": 0.1 * rng.random(len(x))}
-    columns["value"] = np.exp(0.5 * np.sin(6 * x + hour / 3) * np.cos(5 * y) + 0.3 * rng.standard_normal(len(x)))
-    is_kept = rng.random(len(x)) >= gaps
-    return csv({name: column[is_kept] for name, column in columns.items()})
-
-
+@dataclass
 class Draw:
-    """A dataset and a request. `options` are those that the API and `cholla plan` both take."""
+    """A dataset, a request and a cluster. `model` has the fields that a fit shows, and `numerics` the others."""
 
-    def __init__(self, seed):
+    seed: int
+    kind: str
+    shape: tuple
+    model: dict
+    numerics: dict = field(default_factory=dict)
+    point: dict = field(default_factory=dict)
+    space: str = "plane"
+    covariates: int = 0
+    levels: int = 100
+    gaps: float = 0
+    targets: int = 0
+    nodes: int = 1
+    threads: int = 1
+    # In seconds of the nodes' processor time.
+    cancelled_after: float = 600
+
+    @classmethod
+    def of(cls, seed):
         pick = random.Random(seed).choice
-        covariance, self.kind, self.threads = pick([None, *COVARIANCES]), pick(KINDS), pick([1, 1, 3, 16])
-        is_panel = covariance in ("separable", "network")
-        shapes = [(1500, 1), (5000, 1), (20_000, 1), (90_000, 1), (200, 300)]
-        if "time_range" in COVARIANCES[covariance]:
-            shapes = [(60, 400), (400, 30), (2100, 12), (2100, 40)]
-        self.shape, self.further = pick(shapes), dict(COVARIANCES[covariance])
-        self.options = {"covariance": covariance} if covariance else {}
-        self.options |= pick([{}, {}, {"noise": "noise"}, {"replicate": "copy"}, {"effects": "group"}])
-        self.options |= pick([{}, {}, {}, {"transform": "log"}])
-        methods = [{"method": "kronecker"}] if is_panel else [{"method": "cholesky"}, {"precision": "double"}]
-        self.options |= pick([{}, {}, {}, *methods])
-        if "effects" in self.options:
-            self.further["effect_variance"] = 0.2
-        self.covariates, levels, self.targets = pick([0, 0, 3, 40]), pick([5, 100]), pick([300, 20_000, 150_000])
-        self.data = table(seed, *self.shape, self.covariates, levels, pick([0, 0.05, 0.25]))
-        self.new_sites = self.kind in ("map", "draws") and table(seed + 1, self.targets, 1, self.covariates, levels)
-
-    def __str__(self):
-        size = f"{self.shape}, {self.covariates} covariates" + f", {self.targets} targets" * bool(self.new_sites)
-        return f"{self.kind} of {size}, {self.threads} threads, {self.options}"
-
-    def planned(self, folder):
-        """The least memory that `cholla plan` accepts, if it can be asked."""
-        if self.kind not in ("loglik", "gradient") or self.covariates:
-            return None
-        (path := folder / "data.csv").write_bytes(self.data)
-        words = ["plan", path, "--nodes=1", *as_flags(POINT | self.options | {"threads": self.threads})]
-        words += [f"--with={name}={value}" for name, value in self.further.items()]
-        words += ["--gradient"] * (self.kind == "gradient")
-        place = bisect.bisect_left(
-            MEBIBYTES, True, key=lambda it: printed(*words, f"--memory={it}MiB")["fits_in_memory"]
+        covariance, kind = pick(COVARIANCES), pick([*KINDS, *["loglik", "gradient"] * 2])
+        marks = [{}, {}, {"noise": "noise"}, {"replicate": "copy"}, {"effects": "group"}]
+        shapes = [(1500, 1), (5000, 1), (11_000, 1), (11_000, 1), (20_000, 1), (90_000, 1), (200, 300)]
+        methods = [{"method": "cholesky"}, {"method": "multiscale"}, {"precision": "double"}, {"tile": 1024}]
+        methods += [{"product": "every_entry"}]
+        if "spacetime" in covariance:
+            shapes = [(100, 40), (60, 200), (400, 30), (400, 30), (2100, 6), (2100, 40)]
+        elif covariance == "bivariate" or covariance == "matern" and pick(range(5)) == 0:
+            shapes, marks, methods = [(1500, 1), (400, 30), (100, 200)], [{"nugget_by": "kind"}], []
+        elif "network" in covariance or covariance == "separable":
+            shapes = [(60, 400), (400, 30), (800, 6), (2100, 6), (2100, 40), (6000, 4)]
+            shapes, methods = [pick(shapes)], [{"method": "kronecker"}]
+            marks = marks[:4] if shapes[0][0] <= 2000 else [{}]
+        return cls(
+            seed,
+            kind,
+            pick(shapes),
+            {"covariance": covariance} | pick(marks) | pick([{}, {}, {}, {"transform": "log"}]),
+            pick([{}] * (1 + len(methods)) + methods),
+            pick([{}] * 5 + OTHER_POINTS),
+            pick(["plane", "plane", "sphere"] + ["solid"] * (covariance in ("matern", "nested"))),
+            covariates=pick([0, 0, 3, 40]),
+            levels=pick([5, 100]),
+            gaps=pick([0, 0.05, 0.25]),
+            targets=pick([300, 5000, 20_000, 150_000]) if "map" in kind else pick([5, 4000]) * (kind == "listed sites"),
+            nodes=pick([1, 1, 2, 3, 5]),
+            threads=pick([1, 1, 3, 16]),
+            cancelled_after=pick([1, 5, 30, 30, 30]),
         )
-        return MEBIBYTES.start + place * MEBIBYTES.step
 
-    def begin(self, cluster):
-        """Returns the fit, and the path of what is to be awaited."""
-        fields, dataset = dict(self.options), cluster.upload(self.data)
-        if self.covariates:
-            fields["mean"] = {"covariates": [f"c{nth}" for nth in range(self.covariates)]}
-        if self.kind == "fit":
-            fit = cluster.new_fit(dataset, optimize=fields)
-            return fit, f"/v1/fits/{fit}"
-        if self.new_sites:
-            fields |= {"predict_at": cluster.upload(self.new_sites)} | ({"draws": 20} if self.kind == "draws" else {})
-        elif self.kind != "loglik":
-            fields |= {"leave_one_out": True, "screen": 4} if self.kind == "screen" else {self.kind: True}
+    def table(self, seed, stations, times, gaps=0):
+        rng = np.random.default_rng(seed)
+        station, hour = np.repeat(np.arange(stations), times), np.tile(np.arange(times), stations)
+        x, y, z = rng.random((3, stations))[:, station] ** (1 + seed % 2)
+        columns = {"lon": 0.01 * x, "lat": 0.01 * y} if self.space == "sphere" else {"x": x, "y": y}
+        columns |= {"z": z} if self.space == "solid" else {}
+        columns |= {"time": hour, "group": station % self.levels, "copy": station % 3, "kind": station % 2}
+        columns |= {name: rng.random(len(x)) for name in self.terms} | {"noise": 0.1 * rng.random(len(x))}
+        columns["value"] = np.exp(0.5 * np.sin(6 * x + hour / 3) * np.cos(5 * y) + 0.3 * rng.standard_normal(len(x)))
+        is_kept = rng.random(len(x)) >= gaps
+        return {name: column[is_kept] for name, column in columns.items()}
+
+    @cached_property
+    def data(self):
+        return csv(self.table(self.seed, *self.shape, self.gaps))
+
+    @cached_property
+    def new_sites(self):
+        return csv(self.table(self.seed + 1, self.targets, 1))
+
+    @property
+    def terms(self):
+        return [f"c{nth}" for nth in range(self.covariates)]
+
+    @property
+    def mean(self):
+        return {"mean": {"covariates": self.terms, "reml": self.seed % 3 == 0}} if self.terms else {}
+
+    @property
+    def parameters(self):
+        parameters = POINT | self.point
+        for name in self.model["covariance"].split(","):
+            parameters |= FURTHER[name]
+        parameters |= {"effect_variance": 0.2} if "effects" in self.model else {}
+        return parameters | ({"nugget2": 0.2} if "nugget_by" in self.model else {})
+
+    @property
+    def can_be_planned(self):
+        """`cholla plan` has no flag for a tile or a product, and reads two pollutants from another form of table."""
+        is_beyond_it = self.numerics.keys() & {"tile", "product"} or self.model["covariance"] == "bivariate"
+        return self.kind in ("loglik", "gradient") and not is_beyond_it
+
+    def plan_accepts(self, mebibytes):
+        fit = {"id": "1", "dataset": "1", "n": 1, "owner": "", "state": "done", "evaluations": 1, "ended": 1}
+        fit |= self.model | self.mean | {"parameters": self.parameters}
+        with tempfile.TemporaryDirectory() as folder:
+            (data := Path(folder, "data.csv")).write_bytes(self.data)
+            (saved := Path(folder, "fit.json")).write_text(json.dumps(fit))
+            cluster = {"nodes": self.nodes, "threads": self.threads, "memory": f"{mebibytes}MiB"}
+            flags = as_flags(self.numerics | cluster) + ["--gradient"] * (self.kind == "gradient")
+            return printed("plan", data, "--fit", saved, *flags)["fits_in_memory"]
+
+    def planned(self):
+        """The least memory that a plan accepts, in steps of 8 MiB."""
+        return SMALLEST + 8 * bisect.bisect_left(range(SMALLEST, LARGEST, 8), True, key=self.plan_accepts)
+
+    def steps(self, cluster):
+        """Makes the requests. Yields the path of each thing to await, and that by which to cancel it."""
+        fields, dataset = self.model | self.numerics | self.mean | KINDS[self.kind], cluster.upload(self.data)
+        if "fit" in self.kind:
+            yield [f"/v1/fits/{cluster.new_fit(dataset, optimize=fields)}"] * 2
+            return
+        if "map" in self.kind:
+            fields["predict_at"] = cluster.upload(self.new_sites)
+        elif self.targets:
+            names = {"x", "y", "z", "lon", "lat", *self.terms, self.model.get("replicate"), self.model.get("effects")}
+            names |= {"time"} if "time_range" in self.parameters else set()
+            listed = self.table(self.seed + 1, self.targets, 1)
+            fields["predict"] = {name: column.tolist() for name, column in listed.items() if name in names}
         fit = cluster.new_fit(dataset)
-        return fit, f"/v1/fits/{fit}/evaluations/{cluster.submit(fit, POINT | self.further, **fields)}"
+
+        def submitted(**changes):
+            return f"/v1/fits/{fit}/evaluations/{cluster.submit(fit, self.parameters | changes, **fields)}"
+
+        if self.kind == "batch":
+            yield from [(submitted(variance=1 + nth / 20), f"/v1/fits/{fit}") for nth in range(4)]
+        else:
+            yield from ([submitted()] * 2 for _ in range(1 + (self.kind == "map twice")))
+
+
+class Outcome(NamedTuple):
+    state: str  # or the code of an error
+    message: str
+    peak: int  # of the fullest node, in MiB
+    lingered: float  # the most processor time that a node took after a cancellation
+
+
+def processor_times(cluster):
+    return np.array([cpu_seconds(cluster, node) for node in range(len(cluster.nodes))])
 
 
 def seconds_until_idle(cluster):
-    """The processor time that the node takes until it has given all memory back."""
-    began = cpu_seconds(cluster)
-    while metric(cluster, "reserved_bytes"):
-        if cpu_seconds(cluster) > began + 60:
+    """The most processor time that a node takes until all have given their memory back, and compute no more."""
+    began = now = processor_times(cluster)
+    while max(now - began) < 60:
+        is_held = any(metric(cluster, "reserved_bytes", node) for node in range(len(cluster.nodes)))
+        time.sleep(0.5)
+        before, now = now, processor_times(cluster)
+        if not is_held and max(now - before) < 0.05:
             break
-        time.sleep(0.1)
-    return cpu_seconds(cluster) - began
+    return max(now - began)
 
 
-def attempt(draw, mebibytes, cancelled_after=CANCELLED_AFTER):
-    """How it ended, any error's message, the node's peak, and how long it outlived its cancellation."""
-    flags, after = ["--memory", f"{mebibytes}MiB"], 0
-    with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, draw.threads, flags) as cluster:
-        with Watch(cluster) as watch:
-            try:
-                fit, path = draw.begin(cluster)
-                while (seen := cluster.request("GET", f"{path}?wait=0.3"))["state"] in ("queued", "running"):
-                    if cpu_seconds(cluster) > cancelled_after:
-                        cluster.request("POST", f"/v1/fits/{fit}/cancel")
-                        after = seconds_until_idle(cluster)
-                error = seen.get("error") or {}
-                return error.get("code", seen["state"]), error.get("message", ""), watch.peak(), after
-            except Refused as refusal:
-                return refusal.code, str(refusal), watch.peak(), after
+def await_or_cancel(draw, cluster):
+    """The last thing that was awaited, as it ended, and how long the work outlived any cancellation."""
+    began, lingered = None, 0
+    for path, cancelled_by in draw.steps(cluster):
+        began = began or sum(processor_times(cluster))
+        while (seen := cluster.request("GET", f"{path}?wait=0.3"))["state"] in ("queued", "running"):
+            if sum(processor_times(cluster)) > began + draw.cancelled_after:
+                cluster.request("POST", f"{cancelled_by}/cancel")
+                lingered = seconds_until_idle(cluster)
+        if seen["state"] not in ("saved", "done"):
+            break
+    return seen, lingered
 
 
-def faults(seed):
-    """Tries one draw on ever larger nodes, until it is not refused for its size. Returns what was wrong."""
-    draw, found = Draw(seed), []
-    outcome, message, peak, after = attempt(draw, mebibytes := MEBIBYTES.start)
-    with tempfile.TemporaryDirectory() as folder:
-        planned = draw.planned(Path(folder)) if outcome == "too_large" else None
-    while True:
+def attempt(draw, mebibytes):
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory())
+        cluster = stack.enter_context(Cluster(draw.nodes, folder, draw.threads, ["--memory", f"{mebibytes}MiB"]))
+        watches = [stack.enter_context(Watch(cluster, node)) for node in range(draw.nodes)]
+        try:
+            seen, lingered = await_or_cancel(draw, cluster)
+            error = seen.get("error") or {"code": seen["state"], "message": ""}
+        except Refused as refusal:
+            error, lingered = vars(refusal), 0
+        return Outcome(error["code"], error["message"], max(watch.peak() for watch in watches), lingered)
+
+
+def climb(draw):
+    """Tries a draw on ever larger nodes, until it is not refused for its size. Returns the outcome for each size."""
+    outcomes, mebibytes, had_before = {}, SMALLEST, None
+    while mebibytes <= LARGEST:
+        outcome = outcomes[mebibytes] = attempt(draw, mebibytes)
+        if outcome.state != "too_large":
+            break
+        needed, had, *_ = [int(size) for size in re.findall(r"(\d+) MiB", outcome.message)] + [0, 0]
+        # Under four fifths of any further memory go to runs, and none while a node saves up for a workspace.
+        lacking = 1.25 * (needed - had) / draw.nodes if 0 < had < needed else mebibytes / 5
+        mebibytes += max(int(lacking), 64 if had == had_before else 8)
+        had_before = had
+    return outcomes
+
+
+def disagreements(draw, outcomes):
+    """A plan allows for a point that its trial finds hard, so it may ask for a quarter more than will do.
+
+    Where the sites fill a solid it may ask for more still, since it allows for the whole factor.
+    """
+    refused = max((size for size, it in outcomes.items() if it.state == "too_large"), default=0)
+    if refused and draw.plan_accepts(refused):
+        yield f"a plan accepts {refused} MiB"
+    if outcomes[largest := max(outcomes)].state == "saved" and not draw.plan_accepts(largest):
+        print(f"{draw.seed}: a plan asks for more than {largest} MiB")
+        is_solid = draw.space == "solid" or "spacetime" in draw.model["covariance"]
+        if not is_solid and not draw.plan_accepts(more := largest * 5 // 4):
+            yield f"a plan refuses {more} MiB"
+
+
+def faults(draw):
+    """Prints how a draw fares, and returns what was wrong."""
+    outcomes, lines = climb(draw), [str(draw)]
+    found = list(disagreements(draw, outcomes)) if draw.can_be_planned else []
+    for mebibytes, (state, message, peak, lingered) in outcomes.items():
+        lines.append(f"{mebibytes} MiB: {state}, peak {peak}, {lingered:.1f} s; {message}")
         if peak > mebibytes:
             found.append(f"a node of {mebibytes} MiB had {peak}")
-        if after > LONGEST_AFTER * min(draw.threads, 4):
-            found.append(f"it went on for {after:.0f} s after it was cancelled")
-        if outcome in ("internal", "unavailable") or outcome == "too_large" and mebibytes == planned:
-            found.append(f"with {mebibytes} MiB, and a plan for {planned}: {message}")
-        sizes = [int(size) for size in re.findall(r"(\d+) MiB", message)] + [0, 0]
-        more = min(max(16, int(1.3 * (sizes[0] - sizes[1]))), mebibytes)
-        larger = planned if planned and planned > mebibytes else mebibytes + more
-        if outcome != "too_large" or larger >= MEBIBYTES.stop:
-            print(f"{seed}: {draw}: {outcome} with {peak} of {mebibytes} MiB", *found, sep="\n  WRONG: ", flush=True)
-            return found
-        outcome, message, peak, after = attempt(draw, mebibytes := larger)
+        if lingered > LONGEST_AFTER * min(draw.threads, 4):
+            found.append(f"a node went on for {lingered:.0f} s after the cancellation")
+        if state in ("internal", "unavailable"):
+            found.append(f"with {mebibytes} MiB: {message}")
+    print(*lines, *(f"WRONG: {it}" for it in found), sep="\n  ", flush=True)
+    return found
 
 
 if __name__ == "__main__":
     first, count = map(int, sys.argv[1:])
-    sys.exit(sum(bool(faults(seed)) for seed in range(first, first + count)) > 0)
+    sys.exit(sum(bool(faults(Draw.of(seed))) for seed in range(first, first + count)) > 0)

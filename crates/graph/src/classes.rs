@@ -48,6 +48,8 @@ pub struct LikelihoodGraph {
     reads_total: [bool; Class::COUNT],
     /// The tiles whose sums only the gradient needs.
     pub(super) for_gradient: Vec<Tile>,
+    /// How many subtotals the first pass has.
+    pub(super) subtotals: usize,
     /// The tiles whose predictors go into the answer.
     pub choices: Vec<Tile>,
     /// Whether it has a gradient or predictions.
@@ -70,6 +72,7 @@ impl LikelihoodGraph {
             after_total,
             reads_total: [false; _],
             for_gradient,
+            subtotals: 0,
             choices: Vec::new(),
             has_queries: false,
             cache: None,
@@ -162,6 +165,21 @@ impl Graph for LikelihoodGraph {
 
     fn is_local(&self, tile: Tile) -> bool {
         self.class(tile).is_local(tile)
+    }
+
+    fn accumulators(&self) -> Vec<Tile> {
+        (0..self.subtotals).map(|nth| Class::Subtotal.at([nth])).collect()
+    }
+
+    /// Beside the subtotals, only `CoarseErrors` reads any of their terms' sums, and only those that come with a checksum.
+    fn remnant(&self, summary: &Summary) -> Option<Summary> {
+        match *summary {
+            Summary::Sums(_) => Some(Summary::Added),
+            Summary::Checksummed { checksum, .. } if !self.has(Class::CoarseErrors) => {
+                Some(Summary::Checksummed { checksum, sums: Arc::default() })
+            }
+            _ => None,
+        }
     }
 
     fn may_lend(&self, tile: Tile) -> bool {

@@ -57,7 +57,8 @@ pub struct Pool {
 impl Pool {
     /// For a node with this much `memory`.
     pub fn new(memory: u64, threads: usize, ceiling: Ceiling) -> Arc<Self> {
-        let workspaces = Workspaces::new(1 + further_workspaces(memory, threads) as usize);
+        let workspaces =
+            Workspaces::new(1 + (for_further_workspaces(memory, threads) / WORKSPACE_BYTES) as usize);
         Arc::new(Self {
             capacity: Self::capacity(memory, threads),
             used: AtomicU64::new(0),
@@ -70,7 +71,7 @@ impl Pool {
 
     /// What such a node may admit evaluations to. The first workspace is in their forecasts; the rest are set aside.
     pub fn capacity(memory: u64, threads: usize) -> u64 {
-        memory - further_workspaces(memory, threads) * WORKSPACE_BYTES
+        memory - for_further_workspaces(memory, threads)
     }
 
     /// The most that it keeps between tasks, beyond the workspaces that are set aside.
@@ -112,9 +113,13 @@ impl Pool {
     }
 }
 
-/// One for each thread after the first, unless that would take more than a third of the memory.
-fn further_workspaces(memory: u64, threads: usize) -> u64 {
-    (memory / 3 / WORKSPACE_BYTES).min(threads.saturating_sub(1) as u64)
+/// The bytes for one workspace for each thread after the first, unless that would take over a third of the memory. Each is saved
+/// up byte by byte, so that more memory never leaves less for runs.
+fn for_further_workspaces(memory: u64, threads: usize) -> u64 {
+    let period = 3 * WORKSPACE_BYTES;
+    let beyond = memory.saturating_sub(period);
+    let saved = beyond / period * WORKSPACE_BYTES + (beyond % period).min(WORKSPACE_BYTES);
+    saved.min(threads.saturating_sub(1) as u64 * WORKSPACE_BYTES)
 }
 
 /// What an attempt keeps only to save time. It can make all of that again, with the same bits.

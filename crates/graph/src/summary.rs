@@ -68,6 +68,8 @@ pub enum Summary {
     Ending(Arc<Ending>),
     /// See [`Failure`].
     Failed(Failure),
+    /// It had [sums](Self::Sums), which a lone node has added to their subtotal and dropped.
+    Added,
 }
 
 impl Summary {

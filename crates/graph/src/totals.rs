@@ -9,7 +9,7 @@
 //! | `WithGradient` | to that, the gradient's subtotals, unless the check has failed             |
 //!
 //! The tree of subtotals follows the order in which the tiles are listed, and not the gang. So the totals have the same
-//! bits on any gang, and no node receives more than a few sums.
+//! bits on any gang, and no node receives more than a few sums. A lone node drops each term once it is in its subtotal.
 
 use std::sync::Arc;
 
@@ -54,6 +54,7 @@ pub(super) fn add_to(graph: &mut LikelihoodGraph, measured: Vec<Tile>, judge: Ar
     let [measured, for_gradient] = [measured, for_gradient].map(|tiles| subtotals.add_tree(graph, tiles));
     let after = |first: Class, more: Vec<Tile>| [first.at([])].into_iter().chain(more).collect();
     let remeasured = after(Class::Total, graph.after_total.clone());
+    graph.subtotals = subtotals.0.len();
     graph.add(subtotals);
     graph.add(Total::<CHECK> { terms: measured, judge: judge.clone() });
     graph.add(Total::<REMEASURED> { terms: remeasured, judge: judge.clone() });
@@ -64,6 +65,7 @@ pub(super) fn add_to(graph: &mut LikelihoodGraph, measured: Vec<Tile>, judge: Ar
 fn adding(input: &Summary) -> Plan<Option<Arc<Sealed<Sums>>>> {
     match input {
         &Summary::Failed(failure) => Plan::Conclude(Summary::Failed(failure)),
+        Summary::Added => unreachable!("each tile's sums go into one subtotal"),
         summary => Plan::RunOn(summary.sums().cloned(), Reads::new()),
     }
 }

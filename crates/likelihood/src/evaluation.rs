@@ -406,6 +406,7 @@ impl Evaluation {
             probes: self.setup.probes,
             order: self.factor.order(),
             may_go_by_modes: self.may_go_by_modes,
+            forgoes_far_field: self.factor.forgoes_far_field(),
             spent,
         }
     }

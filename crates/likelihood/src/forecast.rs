@@ -33,6 +33,8 @@ const TRACE_GROUPS: usize = 32;
 const PRODUCTS: usize = 64;
 /// The copies of the vectors that the multiscale method makes for each derivative.
 const DERIVATIVE_COPIES: usize = 3;
+/// A lone node drops sums once they are added. It holds those of about so many tiles at a time, and of one more for each thread.
+const UNADDED: usize = 8;
 
 /// An attempt's expected needs, on any gang.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -163,24 +165,33 @@ impl<'a> Forecast<'a> {
         if self.attempt.seeks_variances() {
             0.0
         } else {
-            self.attempt.algorithm().spared_alone(&self.job(1), self.machine.threads)
+            let dropped = self.of_levels(usize::MAX) - self.of_levels(UNADDED + self.machine.threads);
+            self.attempt.algorithm().spared_alone(&self.job(1), self.machine.threads) + dropped
         }
     }
 
-    /// The memory that the levels of random effects take, beyond that of as many other `vectors` (`journal/effects.md`).
-    fn of_levels(&self, spans: usize, vectors: usize) -> f64 {
-        let (request, levels) = (&self.attempt.request, self.attempt.levels);
+    fn vectors(&self) -> usize {
+        1 + self.attempt.terms()
+            + usize::from(self.attempt.request.needs_slopes())
+            + self.difficulty.probes.unwrap_or(self.attempt.probes().count)
+    }
+
+    /// The memory that the levels of random effects take, beyond that of as many other vectors, if the sums of at most so many
+    /// `tiles` are held at a time (`journal/effects.md`).
+    fn of_levels(&self, tiles: usize) -> f64 {
+        let (request, levels, vectors) = (&self.attempt.request, self.attempt.levels, self.vectors());
         let (generated, is_by_tiles) = (request.generated().count(), !self.attempt.is_of_second_order());
-        // Each tile that measures a gradient announces forms among all the vectors, which are kept to the end.
+        let spans = self.attempt.algorithm().layout(&self.job(1)).spans;
+        // Each tile that measures a gradient announces forms among all the vectors.
         let (forms, copies) = match is_by_tiles {
             _ if request.gradient.is_empty() => (0, 0),
-            true => ((1..=spans.min(TRACE_GROUPS)).sum::<usize>() * (generated + 3), 0),
-            false => ((PRODUCTS + spans) * generated, DERIVATIVE_COPIES * generated),
+            true => ((1..=spans.min(TRACE_GROUPS)).sum::<usize>().min(tiles) * (generated + 3), 0),
+            false => ((PRODUCTS + spans).min(tiles) * generated, DERIVATIVE_COPIES * generated),
         };
         // In space and time the product may take every entry, and each row and column of its tiles then has a copy.
         let of_product = if request.model.has_time() && !is_by_tiles { 2 * PRODUCTS.isqrt() } else { 0 };
         let pairs = vectors.pow(2) - (vectors - levels).pow(2);
-        LEVEL_PAIR_BYTES * (spans * levels.pow(2)) as f64
+        LEVEL_PAIR_BYTES * (spans.min(tiles) * levels.pow(2)) as f64
             + FORM_BYTES * (forms * pairs) as f64
             + 8.0 * ((copies + of_product) * levels * self.n) as f64
     }
@@ -190,17 +201,14 @@ impl<'a> Forecast<'a> {
         if self.attempt.seeks_variances() {
             return crate::reuse::cost(request, self.rows, self.machine);
         }
-        let vectors = 1
-            + self.attempt.terms()
-            + usize::from(request.needs_slopes())
-            + self.difficulty.probes.unwrap_or(self.attempt.probes().count);
+        let vectors = self.vectors();
         let targets = request.targets(self.rows);
         let swept = if self.attempt.maps() { 0 } else { targets };
         let Self { machine, difficulty, .. } = *self;
         let workload = Workload { machine, vectors, new_sites: swept, denser, difficulty };
         let (algorithm, job) = (self.attempt.algorithm(), self.job(nodes));
         let cost = algorithm.cost(&job, &workload);
-        let cost = Cost { bytes: cost.bytes + self.of_levels(algorithm.layout(&job).spans, vectors), ..cost };
+        let cost = Cost { bytes: cost.bytes + self.of_levels(usize::MAX), ..cost };
         let cost = if targets > swept {
             with_map(
                 cost,

@@ -40,6 +40,11 @@ pub trait Factor: Send + Sync {
         false
     }
 
+    /// Whether its check multiplies by every entry, though its method has a far field.
+    fn forgoes_far_field(&self) -> bool {
+        false
+    }
+
     /// Each node's part of the work. There are none unless the method takes [shares](crate::Gang::shares).
     fn parts(&self) -> Vec<f64> {
         Vec::new()

@@ -24,6 +24,8 @@ pub struct Difficulty {
     pub sizes: [f64; Self::LEVELS],
     /// Whether the sites have three coordinates or more, as on the sphere. Expansions then have more terms.
     pub is_in_space: bool,
+    /// Whether they fill a solid, as sites in space and time often do.
+    pub is_cloud: bool,
     /// How many probes its pilot asks for, if one has run.
     pub probes: Option<usize>,
 }
@@ -32,5 +34,6 @@ impl Difficulty {
     /// The most levels that regressions may have.
     pub const LEVELS: usize = 7;
     /// That of the benchmark cases, which admission assumes.
-    pub const USUAL: Self = Self { sizes: [1.0; Self::LEVELS], is_in_space: false, probes: None };
+    pub const USUAL: Self =
+        Self { sizes: [1.0; Self::LEVELS], is_in_space: false, is_cloud: false, probes: None };
 }

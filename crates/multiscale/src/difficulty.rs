@@ -1,6 +1,6 @@
 //! How hard one point of one dataset is, from a few of its regressions.
 
-use method::Difficulty;
+use method::{Difficulty, Extent};
 use tile::{Precision, QUAD};
 
 use super::context::Context;
@@ -26,7 +26,9 @@ pub(super) fn measure(
 ) -> Option<Difficulty> {
     let budget = whole_budget / shape.blocks() as f64;
     let (is_in_space, probes) = (basis.order.sites.parts_used() > 2, Some(setup.probes.count));
-    let mut difficulty = Difficulty { is_in_space, probes, ..Difficulty::USUAL };
+    let is_stack_of_planes = basis.order.sites.is_stacked() && !setup.covariance.model().has_time();
+    let is_cloud = Extent::of(&basis.order.sites) == Extent::Cloud && !is_stack_of_planes;
+    let mut difficulty = Difficulty { is_in_space, is_cloud, probes, ..Difficulty::USUAL };
     let (mut workspace, mut unexplained) = (Workspace::default(), 0.0);
     for level in 0..shape.levels.min(LEVELS) {
         let (blocks, mut cost) = (shape.blocks_in(level), 0.0);

@@ -60,6 +60,8 @@ const HALO_BASIS_BYTES: f64 = 300.0;
 const MULTIPLYING_BYTES: u64 = 20 << 20;
 /// The vectors that a node keeps for its neighbours, for each site of its halo, in copies.
 const HALO_COPIES: f64 = 1.3;
+/// What a node takes besides if the sites fill a solid, as measured at 12,000 sites (`journal/bug-plan-and-cluster-disagree.md`).
+const CLOUD_BYTES: f64 = 200e6;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(super) fn cost(
@@ -91,7 +93,10 @@ pub(super) fn cost(
             + seconds(shape, machine, vectors, difficulty, &product),
         bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
         bytes: shared * denser + BASIS_BYTES * n,
-        bytes_per_node: copy * reached.min(1.0) + own_pairs + workspace_bytes(n),
+        bytes_per_node: copy * reached.min(1.0)
+            + own_pairs
+            + workspace_bytes(n)
+            + if difficulty.is_cloud { CLOUD_BYTES } else { 0.0 },
     }
 }
 

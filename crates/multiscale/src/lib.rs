@@ -205,6 +205,10 @@ impl Factor for Multiscale {
         self.basis.is_intact() && self.far_field.is_intact()
     }
 
+    fn forgoes_far_field(&self) -> bool {
+        self.far_field.is_none()
+    }
+
     fn parts(&self) -> Vec<f64> {
         self.shape.parts(&self.basis)
     }

@@ -324,16 +324,24 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     if let Some(repaired) = assigned.handovers.first().and_then(|_| records::attempt(&assigned.attempt)) {
         verdict = verdict.after_repair(&repaired);
     }
+    let ledger = &node.ledger;
+    let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
     if let Verdict::Again(next) = &mut verdict
         && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
     {
-        let ledger = &node.ledger;
-        let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
         let Some(memories) = persevere(&node, run, memories).await else { return };
         let gang = (assigned.survivors().len(), !assigned.handovers.is_empty());
         match records::within(next.clone(), &before, assigned.dataset.n, node.machine, &memories, gang) {
             Ok(less) => *next = less,
             Err(error) => return refuse(&node, run, &error),
+        }
+    }
+    if let Verdict::Again(next) = &mut verdict
+        && let Some(substitute) = records::attempt(&assigned.attempt).and_then(|it| next.substitute(&it))
+    {
+        let Some([_, all]) = persevere(&node, run, memories).await else { return };
+        if !records::is_affordable(next, &assigned, node.machine, &all) {
+            *next = substitute;
         }
     }
     if let Verdict::Again(next) = &verdict

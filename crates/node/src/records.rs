@@ -378,8 +378,7 @@ pub async fn for_its_fit(
 ) -> Result<Submission, ledger::Error> {
     if let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) {
         let (refusal, most) = tokio::try_join!(ledger.refusal(fit, submission.demand), most_seconds)?;
-        let is_too_dear = most.is_some_and(|most| submission.demand.work.div_ceil(1000) > most);
-        if is_too_dear || refusal.is_some() {
+        if is_too_dear(&submission.demand, most) || refusal.is_some() {
             (submission.attempt, submission.demand) = price(counting, rows, machine);
         }
     }
@@ -608,6 +607,16 @@ pub fn within(
         return Err(api::Error::new(api::Code::Unavailable, message));
     }
     Ok(next)
+}
+
+fn is_too_dear(demand: &Demand, most_seconds: Option<u64>) -> bool {
+    most_seconds.is_some_and(|most| demand.work.div_ceil(1000) > most)
+}
+
+/// Whether members with these `memories` could hold the `next` attempt of a run, within its owner's quota of seconds.
+pub fn is_affordable(next: &Attempt, run: &ledger::Run, machine: Machine, memories: &[u64]) -> bool {
+    let demand = demand(next, run.dataset.n, &Forecast::new(run.dataset.n, next, machine));
+    ledger::could_hold(memories, &demand) && !is_too_dear(&demand, run.most_seconds)
 }
 
 pub fn again(attempt: Attempt, n: usize, machine: Machine) -> ledger::Verdict {

@@ -66,6 +66,17 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// Tiles that read only their inputs' summaries. A node that is alone opens them at the start, so that each runs as soon
+    /// as it can, and then keeps only a [remnant](Self::remnant) of those summaries. In a gang, an heir may need them again.
+    fn accumulators(&self) -> Vec<Self::Tile> {
+        Vec::new()
+    }
+
+    /// What any other readers need of a summary that an [accumulator](Self::accumulators) has read, if that is less than all.
+    fn remnant(&self, _summary: &Self::Summary) -> Option<Self::Summary> {
+        None
+    }
+
     /// Whether an idle node may make this tile for its owner. It must have one step, read no private or local tile, and have the
     /// same bits wherever it is made. That pays if the tile takes far longer to make than to send.
     fn may_lend(&self, _tile: Self::Tile) -> bool {

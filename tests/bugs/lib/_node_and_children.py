@@ -28,10 +28,10 @@ def readers(pid):
 
 
 class Watch:
-    """Notes the most that the first node of a cluster and its children have had resident together."""
+    """Notes the most that a node of a cluster and its children have had resident together."""
 
-    def __init__(self, cluster):
-        self.pid, self.highest, self.of_children = cluster.nodes[0]["pid"], 0, 0
+    def __init__(self, cluster, node=0):
+        self.pid, self.highest, self.of_children = cluster.nodes[node]["pid"], 0, 0
         self.stop = threading.Event()
         self.thread = threading.Thread(target=self.run, daemon=True)
 

@@ -1,6 +1,6 @@
-"""A gradient with the effects of 500 sites at 24 times does not fit in 4 GiB, though it has only 12,000 rows.
+"""Gradients with the effects of 500 sites must fit small nodes, by the whole factor and by regressions.
 
-A right program needs little more than it does without the effects.
+Every tile announces sums over all pairs of sites. Kept to the end, those of 4,000 rows take gigabytes.
 """
 
 import tempfile
@@ -8,6 +8,7 @@ from pathlib import Path
 
 from cluster import as_flags, printed
 from samples import POINT
+from tight_nodes import Draw, attempt
 from verdict import verdict
 
 rows = [
@@ -18,4 +19,11 @@ with tempfile.TemporaryDirectory() as folder:
     words = ["plan", path, *as_flags(POINT), "--covariance=spacetime", "--gradient", "--nodes=1", "--memory=4GiB"]
     assert printed(*words, "--with=time_range=3")["fits_in_memory"]
     plan = printed(*words, "--with=time_range=3,effect_variance=1", "--effects=site")
-verdict(not plan["fits_in_memory"], str(plan))
+wrong = [] if plan["fits_in_memory"] else [str(plan)]
+
+for times, nodes, mebibytes in [(8, 3, 2048), (24, 1, 3584)]:
+    model = {"covariance": "spacetime", "effects": "group"}
+    outcome = attempt(Draw(2, "gradient", (500, times), model, levels=500, nodes=nodes, threads=2), mebibytes)
+    if outcome.state != "saved" or outcome.peak > mebibytes:
+        wrong.append(f"{times} times on {nodes} nodes of {mebibytes} MiB: {outcome}")
+verdict(wrong, "; ".join(wrong) or "all fit")

@@ -10,11 +10,19 @@ rng = np.random.default_rng(0)
 table = drawn(rng.random((4000, 2)), POINT, rng)
 among = np.vstack([table[["x", "y"]][:5], rng.random((50, 2))])
 
-with one_node("384MiB") as cluster:
-    outside, inside = (
-        evaluate(cluster, table, POINT, predict={"x": sites[:, 0].tolist(), "y": sites[:, 1].tolist()})
-        for sites in (among + 2, among)
-    )
-assert outside["state"] == "saved", outside
 
-verdict(inside["state"] != "saved", f"new sites beyond the data are answered; those among them get {outcome(inside)}")
+def predicted(memory):
+    with one_node(memory) as cluster:
+        return evaluate(cluster, table, POINT, predict={"x": among[:, 0].tolist(), "y": among[:, 1].tolist()})
+
+
+small, large = predicted("384MiB"), predicted("2GiB")
+assert large["state"] == "saved" and "warnings" not in large["prediction"], large
+if small["state"] == "saved":
+    found, precise = small["prediction"], large["prediction"]
+    assert "rounding may have moved it" in found["warnings"][0], found
+    for name in ("mean", "variance"):
+        bound = found[f"{name}_error_bound"] + precise[f"{name}_error_bound"]
+        assert np.abs(np.subtract(found[name], precise[name])).max() <= bound, name
+
+verdict(small["state"] != "saved", f"a node of 384 MiB gives {outcome(small)}")

@@ -159,9 +159,10 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
             mean: None,
         },
     };
-    let read = |path| Data::read(path, &options.columns.or(columns), &terms, &model);
+    let columns = options.columns.or(columns);
+    let read = |path| Data::read(path, &columns, &terms, &model);
     let data = options.data.as_deref().map(read).transpose()?;
-    let marks = data.as_ref().map(|data| data.marks.clone()).unwrap_or_default();
+    let marks = data.as_ref().map_or_else(|| columns.marks(), |data| data.marks.clone());
     let request = NewEvaluation {
         effects: data.as_ref().and_then(Data::effects),
         gradient: options.gradient.then_some(api::GradientBy::All(true)),
@@ -175,20 +176,34 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
         records::first_attempt(&NewEvaluation { method, ..request.clone() }, None, census, None)
             .map(|it| it.0)
     };
+    let is_for_a_point = options.parameters.any() || options.fit.is_some() && dataset.is_some();
+    if options.parameters.any() && (dataset.is_none() || options.parameters.all().is_err()) {
+        return Err(invalid("to plan for a point, give the dataset and all the parameters"));
+    }
     let first = by(options.method)?;
-    if !options.parameters.any() && (options.fit.is_none() || dataset.is_none()) {
+    let Some(problem) = dataset.map(Problem::new) else {
+        if first.only_counts() {
+            return Err(invalid(
+                "this model's cost goes by its stations or its groups; give the dataset, not --sites",
+            ));
+        }
+        return Ok((sites, [first.clone(), first], Difficulty::USUAL));
+    };
+    // The cluster counts the stations before it refuses anything for the number of its rows.
+    let counted = |attempt: Attempt| {
+        let attempt = attempt.clone().counting_stations().unwrap_or(attempt);
+        attempt.counted(&problem).map(|it| it.unwrap_or(attempt)).map_err(invalid)
+    };
+    let first = counted(first)?;
+    if !is_for_a_point {
         return Ok((sites, [first.clone(), first], Difficulty::USUAL));
     }
-    let Some(dataset) = dataset.filter(|_| options.fit.is_some() || options.parameters.all().is_ok()) else {
-        return Err(invalid("to plan for a point, give the dataset and all the parameters"));
-    };
     let _spinner = progress::spinner("trying a few regressions");
-    let problem = Problem::new(dataset);
-    let counted =
-        |attempt: Attempt| attempt.counted(&problem).map(|it| it.unwrap_or(attempt)).map_err(invalid);
-    let first = counted(first)?;
     Ok(match first.difficulty(&problem).map_err(invalid)? {
         Some(difficulty) => (sites, [first.clone(), first], difficulty),
+        None if Method::from(first.method()) != Method::Multiscale => {
+            (sites, [first.clone(), first], Difficulty::USUAL)
+        }
         None => (sites, [first, counted(by(Some(Method::Cholesky))?)?], Difficulty::USUAL),
     })
 }

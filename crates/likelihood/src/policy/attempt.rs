@@ -66,6 +66,10 @@ pub struct Attempt {
     pub(crate) may_borrow_gradient: bool,
     /// The gradient that all double has then supplied.
     pub(crate) borrowed_gradient: Option<Gradient>,
+    /// Whether it has more digits than its check needs, for the sake of small variances.
+    pub(crate) digits: Digits,
+    /// Whether the last try that ran out of memory had the product by every entry.
+    pub(crate) outgrew_by_every_entry: bool,
     /// Those of its anchor. Each node [supplies](Self::supply_predictors) them to its own attempt.
     #[serde(skip)]
     pub(crate) predictors: Option<Arc<Predictors>>,
@@ -76,6 +80,17 @@ pub struct Attempt {
     pub(crate) spent: Tally,
     #[serde(skip)]
     pub(crate) overrides: Overrides,
+}
+
+/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Digits {
+    /// That has not happened.
+    AsNeeded,
+    /// It has, and the attempt that passed was like this.
+    More { method: Method, budget: Budget, nth: u32, memory_factor: f64 },
+    /// The cluster could not afford them.
+    Forgone,
 }
 
 impl Attempt {
@@ -121,6 +136,8 @@ impl Attempt {
             keeping: Keeping::Nothing,
             may_borrow_gradient: false,
             borrowed_gradient: None,
+            digits: Digits::AsNeeded,
+            outgrew_by_every_entry: false,
             predictors: None,
             has_unlike_kernels: false,
             spent: Tally::default(),
@@ -151,9 +168,12 @@ impl Attempt {
         Self { stations, fewest_stations, only_counts, ..Self::first(request, stations.unwrap_or(rows)) }
     }
 
-    /// For a first try whose rows would be refused for their number: one that finds out whether they merge. Nothing if
-    /// that is known.
+    /// For a first try whose rows would be refused for their number: one that finds out whether they merge, or how large
+    /// their panel is. Nothing if that is known.
     pub fn counting_stations(self) -> Option<Self> {
+        if self.only_counts && self.method == Method::Kalman {
+            return Some(Self { panel: PanelSize { stations: 1, visits: 1, longest: 1 }, ..self });
+        }
         Some(Self { stations: Some(self.fewest_stations?), fewest_stations: None, only_counts: true, ..self })
     }
 

@@ -9,7 +9,7 @@ use problem::Ordered;
 use problem::request::{Method, Places, Product};
 use queries::Gradient;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Digits};
 use super::verdict::{Refusal, Verdict};
 use crate::methods::algorithm;
 use crate::report::{Reason, Retry};
@@ -67,6 +67,8 @@ pub(crate) struct Failed<'a> {
     pub order: &'a Ordered,
     /// Whether it was by the filter, and the method for many stations can take the request and has not been tried.
     pub may_go_by_modes: bool,
+    /// See [`method::Factor::forgoes_far_field`].
+    pub forgoes_far_field: bool,
     /// What it and all before it cost.
     pub spent: Tally,
 }
@@ -203,8 +205,12 @@ impl Failed<'_> {
 
     /// Rounding may have spoilt a small variance. Nothing unless a method has more digits for this request.
     pub fn with_more_digits(self) -> Option<Verdict> {
-        let fallback = self.attempt.last_resort(self.order.rows.len())?;
-        Some(self.fall_back(Reason::Unpredictable, fallback))
+        let &Attempt { method, budget, nth, memory_factor, digits, .. } = self.attempt;
+        let fallback =
+            self.attempt.last_resort(self.order.rows.len()).filter(|_| digits != Digits::Forgone)?;
+        let attempt =
+            Attempt { digits: Digits::More { method, budget, nth, memory_factor }, ..self.attempt.clone() };
+        Some(Failed { attempt: &attempt, ..self }.fall_back(Reason::Unpredictable, fallback))
     }
 
     /// The bound on its gradient was `excess` times too wide. There is only one such retry, so it aims well below.
@@ -338,7 +344,8 @@ impl Failed<'_> {
         }
         let memory_factor = growth * memory_factor;
         let deflates = self.attempt.deflates && memory_factor <= MOST_MEMORY_TO_DEFLATE;
-        Verdict::Again(Attempt { memory_factor, deflates, ..self.next(reason) })
+        let outgrew_by_every_entry = self.forgoes_far_field;
+        Verdict::Again(Attempt { memory_factor, deflates, outgrew_by_every_entry, ..self.next(reason) })
     }
 
     /// The same again, with new probes unless it only lacked room.
@@ -428,6 +435,29 @@ impl Attempt {
         (shortages.count() < MOST_SHORTAGES).then(|| with(fitting)).filter(fits)
     }
 
+    /// What can follow the attempt `before` in its place, if the cluster cannot afford it.
+    ///
+    /// An attempt that passed its check can answer, with its bounds, in place of one with more digits. And the far field can replace
+    /// a product by every entry that was chosen for its speed, which keeps several times the copies of the vectors.
+    pub fn substitute(&self, before: &Self) -> Option<Self> {
+        if let Digits::More { method, budget, nth, memory_factor } = self.digits {
+            return Some(Self {
+                method,
+                budget,
+                nth,
+                memory_factor,
+                digits: Digits::Forgone,
+                ..self.clone()
+            });
+        }
+        (self.asks_for_more_than(before) && self.outgrew_by_every_entry && self.request.product.is_none())
+            .then(|| {
+                let mut next = Self { memory_factor: before.memory_factor, ..self.clone() };
+                next.request.product = Some(Product::FarField);
+                next
+            })
+    }
+
     /// Whether it follows an attempt by the same method that ran out of memory, and wants more.
     pub fn asks_for_more_than(&self, before: &Self) -> bool {
         self.method == before.method && self.memory_factor > before.memory_factor
@@ -481,6 +511,7 @@ mod tests {
             probes: Probes::FEWEST,
             order: &order,
             may_go_by_modes: false,
+            forgoes_far_field: false,
             spent: Tally::default(),
         }) {
             Verdict::Again(next) => next,

@@ -1,6 +1,6 @@
 //! `Sigma X - [v 0]` on a span, in the wavelet basis, with the check's sums over its sites.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use check::Sums;
 use graph::class::{
@@ -13,12 +13,12 @@ use tile::{Dense, Original, PANEL, Precision, Sealed};
 use crate::context::Context;
 use crate::wavelets;
 
-/// For each span of the first tier, the sums that its residuals' task has taken on this node.
-type Taken = Arc<[OnceLock<Arc<Sealed<Sums>>>]>;
+/// For each span of the first tier, the sums that its residuals' task has taken on this node, until they are announced.
+type Taken = Arc<[Mutex<Option<Arc<Sealed<Sums>>>>]>;
 
 /// Adds both classes, given the `terms` of each span of any tier.
 pub(super) fn add_to(graph: &mut LikelihoodGraph, context: &Arc<Context>, terms: Vec<Vec<Tile>>) {
-    let taken: Taken = (0..context.shape.spans.count()).map(|_| OnceLock::new()).collect();
+    let taken: Taken = (0..context.shape.spans.count()).map(|_| Mutex::default()).collect();
     graph.add(Residuals { context: context.clone(), terms, taken: taken.clone() });
     graph.add(SpanSums { context: context.clone(), taken });
 }
@@ -113,7 +113,8 @@ impl TaskClass<1> for Residuals {
                             setup.measure_drawn(&basis.order, first, step.operand(0), y.whole());
                     }
                     seal.check(step.operand(0))?;
-                    self.taken[span].get_or_init(|| Arc::new(sums.into()));
+                    *self.taken[span].lock().unwrap_or_else(PoisonError::into_inner) =
+                        Some(Arc::new(sums.into()));
                     self.subtract_data(span, product);
                     return finish(Summary::Something, node.keep(self.analyse(span, product))?);
                 }
@@ -165,7 +166,8 @@ impl TaskClass<1> for SpanSums {
     }
 
     fn run(&self, _: &Node, [span]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
-        announce(Summary::Sums(self.taken[span].get().ok_or(Failure::Damaged)?.clone()))
+        let sums = self.taken[span].lock().unwrap_or_else(PoisonError::into_inner).take();
+        announce(Summary::Sums(sums.ok_or(Failure::Damaged)?))
     }
 }
 

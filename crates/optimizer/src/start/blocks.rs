@@ -150,6 +150,7 @@ impl Blocks {
         // The first block has no neighbours, so it stands only for itself.
         sample[0].1 = [1.0; 2];
         let term = |&(block, weights): &(usize, [f64; 2])| {
+            tile::watch::glance();
             let sites = sites(block);
             Term { given: sites.len() - self.members(block).len(), sites, weights }
         };

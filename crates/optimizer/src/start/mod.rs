@@ -302,7 +302,9 @@ impl Round {
 
 fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
     let pool = ThreadPoolBuilder::new().num_threads(threads).spawn_handler(|thread| {
-        std::thread::Builder::new().spawn(geometry::metered(|| thread.run())).map(drop)
+        let watch = tile::watch::current();
+        let watched = || tile::watch::under(watch, || thread.run());
+        std::thread::Builder::new().spawn(geometry::metered(watched)).map(drop)
     });
     pool.build().expect("a node can start threads").install(work)
 }

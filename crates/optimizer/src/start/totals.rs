@@ -73,7 +73,7 @@ impl Addends<'_> {
                 true => Vec::new(),
                 false => term.sums(self.rows, &prepared[group], self.wanted.information),
             };
-            let each: Vec<_> = tasks.par_iter().map(of_term).collect();
+            let each: Vec<_> = tasks.par_iter().inspect(|_| tile::watch::glance()).map(of_term).collect();
             for ((group, (term, nth)), mut sums) in
                 tasks.into_iter().zip(each.into_iter().map(Vec::into_iter))
             {

@@ -72,6 +72,12 @@ impl<G: Graph> Catalog<G> {
         Some(self.awaited.remove(&tile).map(|awaited| awaited.readers).unwrap_or_default())
     }
 
+    /// Replaces a finished tile's summary by its `remnant`, if it has one.
+    pub fn reduce(&mut self, tile: G::Tile, remnant: impl FnOnce(&G::Summary) -> Option<G::Summary>) {
+        let remnant = self.get(tile).and_then(remnant);
+        self.finished.extend(remnant.map(|remnant| (tile, remnant)));
+    }
+
     pub fn forget(&mut self, is_lost: impl Fn(G::Tile) -> bool) {
         self.finished.retain(|&tile, _| !is_lost(tile));
         self.awaited.retain(|&tile, _| !is_lost(tile));

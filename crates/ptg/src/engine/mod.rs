@@ -22,7 +22,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
@@ -76,6 +76,8 @@ pub struct Engine<K: Kernel> {
     ownership: Ownership,
     limits: Limits,
     lanes: Vec<Lane<K::Graph>>,
+    /// The lane of the [accumulators](Graph::accumulators), if this node is alone.
+    accumulating: Option<usize>,
     chains: FxHashMap<Tile<K>, Chain<K>>,
     open_ranks: BTreeSet<u64>,
     to_plan: Queue<K>,
@@ -98,6 +100,9 @@ pub struct Engine<K: Kernel> {
 impl<K: Kernel> Engine<K> {
     /// Starts node `me`'s part of a graph. A node that the graph is not laid out for has none until it inherits one.
     pub fn new(graph: Arc<K::Graph>, me: Node, limits: Limits) -> Self {
+        let accumulators = if (me, graph.nodes()) == (0, 1) { graph.accumulators() } else { Vec::new() };
+        let early = FxHashSet::from_iter(accumulators.iter().copied());
+        let in_turn = || Lane::new(Box::new(graph.tiles(me).filter(move |tile| !early.contains(tile))));
         let mut engine = Self {
             me,
             ownership: Ownership::new(graph.nodes(), []),
@@ -105,7 +110,8 @@ impl<K: Kernel> Engine<K> {
             loans: Loans::new(me, graph.nodes(), limits.borrowing_reach),
             spares: Spares::default(),
             running: 0,
-            lanes: Vec::from_iter((me < graph.nodes()).then(|| Lane::new(graph.tiles(me)))),
+            lanes: Vec::from_iter((me < graph.nodes()).then(in_turn)),
+            accumulating: None,
             graph,
             chains: FxHashMap::default(),
             open_ranks: BTreeSet::new(),
@@ -119,6 +125,11 @@ impl<K: Kernel> Engine<K> {
             quiet_ticks: 0,
             is_frugal: false,
         };
+        if !accumulators.is_empty() {
+            let lane = *engine.accumulating.insert(engine.lanes.len());
+            engine.lanes.push(Lane::new(Box::new(std::iter::empty())));
+            accumulators.into_iter().for_each(|tile| engine.open(tile, lane));
+        }
         engine.advance();
         engine
     }
@@ -404,6 +415,11 @@ impl<K: Kernel> Engine<K> {
         };
         self.lanes[lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
+        if self.accumulating == Some(lane) {
+            for input in (0..chain.steps).flat_map(|step| self.graph.inputs(tile, step)) {
+                self.catalog.reduce(input, |summary| self.graph.remnant(summary));
+            }
+        }
         self.publish(tile, summary, data);
     }
 

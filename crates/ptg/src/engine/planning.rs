@@ -63,7 +63,7 @@ impl<K: Kernel> Engine<K> {
         }
     }
 
-    fn open(&mut self, tile: Tile<K>, lane: usize) {
+    pub(super) fn open(&mut self, tile: Tile<K>, lane: usize) {
         self.forgo_spare(tile);
         self.lanes[lane].open += 1;
         self.open_ranks.insert(self.graph.rank(tile));

@@ -31,7 +31,7 @@ pub struct Series {
     spec: Option<Bytes>,
     /// The member last appointed, which may since have gone.
     driver: Option<MemberId>,
-    state: FitState,
+    pub(super) state: FitState,
     /// The pages that hold the first `shelved` evaluations, each with its first `seq`.
     pub pages: Vec<(u64, PageId)>,
     pub shelved: u64,

@@ -2,7 +2,7 @@
 
 use super::{Command, Order, State};
 use crate::Error;
-use crate::record::{Member, Upload};
+use crate::record::{FitState, Member, Upload};
 
 /// Encoded, the record may take this fraction of the smallest voter's memory for work. A voter has it about four times over:
 /// as it is used, in the last snapshot, in the next, and on its way to the disk.
@@ -20,7 +20,8 @@ impl State {
         crate::stored::length(self) as u64
     }
 
-    /// Refuses a new fit or dataset that a record of so many [`bytes`](Self::encoded_bytes) has no room for.
+    /// Refuses a new fit or dataset that a record of so many [`bytes`](Self::encoded_bytes) has no room for, once the open
+    /// fits have their results.
     /// Evaluations go to the disk, so fits that are open go on.
     pub fn check_room_for(&self, command: &Command, bytes: u64) -> Result<(), Error> {
         use Order::*;
@@ -28,7 +29,6 @@ impl State {
         let limit = |voter: &Member| (voter.profile.memory / FRACTION).max(LEAST_LIMIT);
         let most_bytes = voters.map(limit).min().unwrap_or(u64::MAX);
         let (caller, order) = match command {
-            _ if bytes <= most_bytes / 4 * 3 => return Ok(()),
             Command::Client { caller, order, .. } => (Some(caller.clone()), order),
             Command::Bearer { token, order, .. } => (self.tokens.authenticate(token), order),
             _ => return Ok(()),
@@ -41,8 +41,17 @@ impl State {
                 | RecordDataset(Upload { result_of: None, .. })
                 | OpenUpload(_)
         );
+        if !adds {
+            return Ok(());
+        }
+        let of_fits = |are_open: bool| -> u64 {
+            let fits = self.fits.values().filter(|it| (it.state == FitState::Open) == are_open);
+            fits.map(|it| it.record_bytes).sum()
+        };
+        // Some fits may have ended since the record was measured.
+        let bytes = bytes.max(of_fits(false)) + of_fits(true);
         let is_modest = || caller.is_none_or(|caller| self.bytes_of(&caller.owner) < most_bytes / MODEST);
-        if !adds || bytes <= most_bytes && is_modest() {
+        if bytes <= most_bytes / 4 * 3 || bytes <= most_bytes && is_modest() {
             Ok(())
         } else {
             Err(Error::RecordFull { most_bytes })

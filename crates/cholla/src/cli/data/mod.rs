@@ -322,6 +322,17 @@ impl ColumnOptions {
         }
     }
 
+    /// What they say of the rows of a file that is not at hand.
+    pub fn marks(&self) -> Marks {
+        Marks {
+            noise: self.noise.clone().or(self.noise_sd.clone()),
+            replicate: self.replicate.clone(),
+            effects: Effects::column(self.effects.as_ref()),
+            nugget_by: self.nugget_by.clone(),
+            ..Marks::default()
+        }
+    }
+
     /// Which level has which nugget, if there are several.
     pub fn remark_on_nuggets(&self) -> Option<String> {
         let name = |nth: usize| if nth == 1 { "nugget".into() } else { format!("nugget{nth}") };
