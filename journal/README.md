@@ -89,6 +89,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [sharing](sharing.md) | shares and quotas, so that one analyst cannot stall the others |
 | [account](account.md) | one account for the memory, time and disk that a request can hold |
 | [history](history.md) | keeping old results out of memory and snapshots |
+| [small-clusters](small-clusters.md) | when two or three voters can go on without an operator, the model that checks it, and the histories in which they cannot |
 | [cluster-identity](cluster-identity.md) | a key names one cluster, in place of guesses from seeds and timeouts; what became of each test |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [record-seals](record-seals.md) | a checksum on every record, checked before it is acknowledged or written |

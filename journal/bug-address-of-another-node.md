@@ -18,8 +18,7 @@ now reads a seed on loopback at its own port as itself.
 is not refused for advertising loopback. Found by a tester of the fix. No fix has been tried (`lost-data/a_seed_on_loopback_that_listens_on_one_address_founds_nothing.py`, expected to fail).
 
 The same tester changed a voter's `--advertise` to a second address of its machine during a full stop. A cluster of three then waits for that voter until the change is undone. So does one that 4f559c5 founded
-on seeds' second addresses and that was stopped within seconds. 4f559c5 went on, by the trust that let a node vote twice and lose results, so this cost is kept
-(`lost-data/a_voter_that_advertises_anew_keeps_a_stopped_cluster_down.py`, expected to fail).
+on seeds' second addresses and that was stopped within seconds. 4f559c5 went on, by the trust that let a node vote twice and lose results. The other two now [ask the moved folder](bug-voter-moved-during-a-stop.md), and go on without its vote.
 
 **Tests.** In `lost-data/`: `a_voters_address_leads_to_another_node`, `a_host_name_on_loopback_is_advertised`, `a_node_takes_over_a_seeds_address_and_votes_twice`,
 `seeds_that_are_named_by_other_addresses_found_a_cluster` and `a_seeds_own_name_on_loopback_keeps_a_cluster_from_being_founded`.

@@ -9,8 +9,8 @@ They end with status 1, and the cluster starts again with all its voters. At fir
 
 **What is left.** A shutdown that is slower, or that waits for each node to exit, is a series of retirements, and still ends with two voters. Letting leavers keep their seats would break the promise
 that a folder may be destroyed after its node has left. Going on with one voter of two would trust a disk that nobody can outvote, [which loses results](stale-disks.md#what-cannot-be-had-and-our-wrong-first-choice).
-Stop a cluster with SIGINT, as the systemd unit does. Afterwards, start an empty node at the lost address, or run `cholla recover`.
+[No design avoids that wait](small-clusters.md#where-waiting-is-the-only-safe-answer). The refusal advised an empty node at the lost address, which did not end it. Now it does, since the former voters' logs count.
 
-**Tests.** `lost-data/a_slow_shutdown_by_sigterm_leaves_two_voters.py`, `lost-data/a_shutdown_in_batches_leaves_two_voters.py`, and `lost-data/a_shutdown_that_waits_for_each_node_leaves_two_voters.py`, which is expected to fail.
+**Tests.** `lost-data/a_slow_shutdown_by_sigterm_leaves_two_voters.py`, `lost-data/a_shutdown_in_batches_leaves_two_voters.py`, and `lost-data/a_shutdown_that_waits_for_each_node_leaves_two_voters.py`.
 
 Cost: a voter of a cluster of three or five takes 4 s longer to leave.

@@ -111,7 +111,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One node's answers counted as two votes](bug-address-of-another-node.md)
 - [A call that had been answered was obeyed again, late](bug-late-copies.md)
 - [A backup that was restored on every seed made clusters that served side by side (the fix has open bugs)](bug-restored-on-every-seed.md)
-- [Voters that move in quick turns stop the cluster (open)](bug-moved-voters.md)
+- [Voters that move in quick turns stopped the cluster](bug-moved-voters.md)
 
 ### Access
 
@@ -424,3 +424,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [Three nodes waited after one lost disk](bug-two-voters-and-a-wiped-disk.md)
+- [`cholla up --nodes 2` did not come back after a folder was lost](bug-local-pair-lost-a-folder.md)
+- [A voter with a new address kept a stopped cluster down](bug-voter-moved-during-a-stop.md)
+- [A stranger at a voter's address kept a stopped cluster down](bug-stranger-at-a-voters-address.md)
+- [`cholla up` refused a folder that was recovered with five voters](bug-up-refuses-a-recovered-folder.md)

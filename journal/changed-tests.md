@@ -124,7 +124,7 @@ Each is back. Those but the last were run on the program of 1ddaf8cd, which met 
 
 | Test | Change | Why |
 |---|---|---|
-| `a_copy_at_a_seeds_address_*`, `a_foreign_backup_at_a_seed_*`, the ledger's `a_seed_that_once_ran_alone_*` | Two restarted voters of three served beside a stranger. They now wait for an operator | The old tests were right, and the program [gives less](cluster-identity.md#options-that-lost). Their demand is kept as an expected failure, `a_stranger_at_a_voters_address_*` |
+| `a_copy_at_a_seeds_address_*`, `a_foreign_backup_at_a_seed_*`, the ledger's `a_seed_that_once_ran_alone_*` | Two restarted voters of three served beside a stranger. They now wait for an operator | The old tests were right, and the program [gives less](cluster-identity.md#options-that-lost). They have since been [made to demand it again](small-clusters.md#the-tests-that-had-expected-an-operator) |
 | four cases of a disk from before the growth, their like in `disks.rs` and `test_founding.py`, the checker's `first_disk` | The disk caught up by itself. Now its node stops, and the test empties it | A node with a key is never the sole voter. They are stricter on denials, and weaker on going on: the same known issue |
 | `a_restore_halts_for_one_that_can_never_lead`, `clusters_of_one_serve_side_by_side_*` | Some node served with no operator. Now none does | Each restore is a cluster of its own. Afterwards every node must serve |
 | the halves with two voters of `each_voter_in_turn_can_be_wiped` and `a_disk_from_before_the_cluster_grew_*` | They need `recover` | An empty disk completes no majority. Every result is still demanded |

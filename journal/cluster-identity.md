@@ -43,7 +43,7 @@ None of these was built.
 - **Draw only a key, and let empty seeds found under it.** The key could be used twice.
 - **An id for each disk,** as Kafka has. An old copy of a disk has the same id, and every stored vote would change.
 - **Count a stranger at a voter's address as an empty disk,** as before. A refusal in the handshake is not authenticated, and a mistyped key may hide the very disk that has the last result.
-  So a stopped cluster of three now waits until that node has its key and an empty folder. This is a loss of availability.
+  So a stopped cluster of three now waits until that node has its key and an empty folder. This loss of availability was [later undone](small-clusters.md), for the refusals that a mistyped key cannot cause.
 - **Suspend tokens at a restore.** Resuming them would bring the revoked ones back.
 - **Rename `--secret-file`.** It would break every command line for no gain.
 - **Require the key from the first start after the upgrade.** A folder already names its cluster, so a bare secret is safe with it. Only an empty folder needs the key.
@@ -66,9 +66,9 @@ One written disk beside an empty one is no majority, so two voters that lose a d
 - **`cholla up --nodes 2` after one folder was removed** waited three minutes and gave no reason. A node waits because the votes may have passed to nodes that are down, and `up` knows that it has no others.
   So it now recovers from the other folder, if that log names just these two voters and has all that its node knew to be committed. It cannot tell if that folder is also an old copy, but then no disk of its own has the later results.
   Any other start that takes 15 s prints the node's reason.
-  That recovery (4c6b7d7a) was taken out again: an old copy beside an empty folder would have denied saved results in silence. `up` says what it waits for, and the operator runs `cholla recover`.
-- **Of three nodes, one is down for 16 s and a second is wiped.** This is a known issue. If the lost voter kept its seat, a restart of either other node would wait for all three, until the lost machine was replaced.
-  A restart is far commoner than a second lost disk. The third node's log could vouch that it got no vote since, but that changes the gate's proof, and was not tried.
+  That recovery (4c6b7d7a) was taken out again: an old copy beside an empty folder would have denied saved results in silence. `up` says what it waits for, and the operator runs `cholla recover`. [A receipt](small-clusters.md) has since told the two cases apart.
+- **Of three nodes, one is down for 16 s and a second is wiped.** If the lost voter kept its seat, a restart of either other node would wait for all three, until the lost machine was replaced.
+  A restart is far commoner than a second lost disk. The third node's log [now vouches](small-clusters.md) that it got no vote since.
 
 ## What became of each test
 

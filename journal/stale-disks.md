@@ -112,7 +112,7 @@ lost that result in each of three runs. Review of the fences found three faults:
 - A node asked only the voters in its own log whether a fence could be lifted. A seed with no log kept its fences for ever, and
   would have deposed that leader each time that it was called to vote. It now asks the others too, less often.
 
-The last two come from reasoning, and so does the half about votes: no cluster test reaches them. A fence lives on disks, so the
+`seat/tests.rs` shows the last two, and the half about votes, on real ledgers against a puppet candidate. A fence lives on disks, so the
 fault of one old disk is over only when that voter has caught up *and* a leader has committed since.
 
 ## Founding

@@ -193,6 +193,14 @@ def members(cluster, node=0):
     return {}
 
 
+def is_listening(cluster, node):
+    try:
+        cluster.request("GET", "/", node=node)
+    except OSError:
+        return False
+    return True
+
+
 def metric(cluster, name, node=0):
     page = cluster.request("GET", "/metrics/cluster" if name.startswith("cluster") else "/metrics", node=node)
     return next(float(line.split()[1]) for line in page.splitlines() if line.startswith(f"cholla_{name} "))

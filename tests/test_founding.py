@@ -6,7 +6,7 @@ import time
 from urllib.error import HTTPError
 
 import pytest
-from cluster import DIRECT, Cluster, Refused, cholla, free_address, history, printed, refusal, wait_until
+from cluster import DIRECT, Cluster, Refused, cholla, free_address, history, is_listening, printed, refusal, wait_until
 from lone_node import KEYS, lone_node
 from samples import point, sites
 
@@ -21,14 +21,6 @@ def wipe(cluster, nodes):
         wait_until(lambda: not is_listening(cluster, node), "its death")
         shutil.rmtree(cluster.nodes[node]["data"])
         cluster.start(node)
-
-
-def is_listening(cluster, node):
-    try:
-        cluster.request("GET", "/", node=node)
-    except OSError:
-        return False
-    return True
 
 
 def await_refusal(cluster, nodes, reason):

@@ -1,6 +1,7 @@
 //! A node's settings for the ledger.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use record::Profile;
@@ -30,6 +31,8 @@ pub struct Config {
     pub shelve_bytes: usize,
     /// How long an upload may take to make its copies. After that they are erased, and it has to be repeated.
     pub upload_patience: Duration,
+    /// A file that both nodes of a local cluster of two share, so that either folder can be trusted if the other is lost.
+    pub receipt: Option<PathBuf>,
 }
 
 impl Config {
@@ -47,6 +50,7 @@ impl Config {
             snapshot_bytes: 32 << 20,
             shelve_bytes: 1 << 20,
             upload_patience: Duration::from_secs(900),
+            receipt: None,
         }
     }
 

@@ -1,5 +1,6 @@
 //! What the parts of one node's ledger share.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -79,6 +80,10 @@ pub struct Context {
     pub office: watch::Sender<Option<Arc<dyn Leading>>>,
     /// Why this node cannot pass the gate.
     pub held_up: Mutex<Option<crate::Error>>,
+    /// The voters whose folders are said to have left their addresses: when that was said, and where each has gone.
+    pub vacated: Mutex<BTreeMap<SocketAddr, (Instant, Option<SocketAddr>)>>,
+    /// Whether this node has had a vote since its start, or has seen that every voter is there.
+    pub has_found_its_place: AtomicBool,
     /// Rung when Raft calls on a node that is not yet running it.
     pub summons: Notify,
     /// Set whenever a leader sends this node a part of the log, or one of Raft's heartbeats.
@@ -112,6 +117,8 @@ impl Context {
             voter: watch::Sender::default(),
             office: watch::Sender::default(),
             held_up: Mutex::default(),
+            vacated: Mutex::default(),
+            has_found_its_place: AtomicBool::default(),
             summons: Notify::new(),
             is_sent_the_log: AtomicBool::default(),
             last_beat: Mutex::default(),

@@ -134,6 +134,12 @@ impl Ledger {
         seat::is_being_taken(&self.context)
     }
 
+    /// Whether this node has started while one of the `voters` is missing, and so may be about to replace it. Until then
+    /// the cluster has one voter fewer to spare than it seems. Once this has been false, it stays so.
+    pub async fn may_replace_a_voter(&self, voters: &[std::net::SocketAddr]) -> bool {
+        seat::may_be_offered(&self.context, voters).await
+    }
+
     /// What to tell a client while the node is not [`ready`](Self::ready).
     pub fn outage(&self) -> Error {
         self.router.outage()

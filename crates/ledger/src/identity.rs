@@ -128,6 +128,12 @@ pub enum Refusal {
     Halted,
 }
 
+/// Whether [`Folder::open`](crate::Folder::open) has failed because the folder is of another cluster than the key.
+pub fn is_foreign_folder(error: &std::io::Error) -> bool {
+    let refusal = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(refusal, Some(Refusal::OtherCluster { .. } | Refusal::SoleVoter))
+}
+
 /// The cluster whose member the node is, or `None` if it is a cluster of one.
 pub fn decide(launch: Launch, folder: &Holding) -> Result<Option<ClusterId>, Refusal> {
     let Launch { credential, seeds, address } = launch;

@@ -89,6 +89,12 @@ pub struct Options {
     #[arg(long, value_name = "COUNT")]
     pub queue_limit: Option<usize>,
 
+    // Lets a cluster of two go on after one folder is lost, for one more sync before each answer. Off, since both nodes
+    // must see the same file. Only `cholla up --nodes 2` turns it on. See journal/small-clusters.md.
+    /// An existing file in which the leader notes how far the ledger has got
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub receipt: Option<PathBuf>,
+
     // Gives logs that a program can parse. Off, since plain lines are easier to read. Turn it on for a log
     // collector. Nothing was measured. No journal entry covers it.
     /// Write logs as JSON lines; $CHOLLA_LOG sets the level

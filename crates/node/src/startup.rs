@@ -67,7 +67,18 @@ pub async fn start(
     close_to_others(&options.data);
     let launch =
         Launch { credential: secrets.credential(), seeds: seeds.relative_to(listen, address), address };
-    let folder = once_free(|| Folder::open(&options.data, launch)).await.map_err(using_data())?;
+    let folder = once_free(|| Folder::open(&options.data, launch)).await;
+    if let (Err(error), Credential::Key(cluster)) = (&folder, launch.credential)
+        && ledger::is_foreign_folder(error)
+        // If the port is taken, the voter's true folder may be in use there.
+        && bind(listen).is_ok()
+        && let Ok(endpoint) =
+            Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secrets.for_handshakes(Some(cluster))).await
+    {
+        tracing::error!(%error, "this node will exit, once it has told the voters not to wait for its disk");
+        ledger::vacate(address, seeds.addresses(), endpoint, failure_timeout).await;
+    }
+    let folder = folder.map_err(using_data())?;
     let secret = secrets.for_handshakes(folder.cluster());
     let endpoint = once_free(|| Endpoint::bind(listen, advertise, secret.clone())).await;
     let endpoint = endpoint.map_err(Error::doing(format!("listen on {listen}")))?;
@@ -115,6 +126,7 @@ pub async fn start(
     };
     let mut config = ledger::Config::new(seeds.addresses(), profile);
     config.failure_timeout = failure_timeout;
+    config.receipt.clone_from(&options.receipt);
     // These bound what a voter keeps in memory.
     (config.queue_bytes, config.fit_bytes) = ((memory / 128).clamp(2 << 20, config.queue_bytes), memory / 64);
     config.snapshot_bytes = config.snapshot_bytes.min(budget.memory / 64);

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::quota::Resource;
 
 /// The last resort when voters are lost for good, as messages word it.
-const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
+const RECOVER: &str = "give up what only they had with `cholla recover`: stop a voter that has its log, and run \
+    `cholla recover --data ITS_FOLDER --voters ITS_ADDRESS,OTHER_ADDRESSES --accept-loss` (see docs/operations.md)";
 
 /// Why a call to the ledger was turned down. The record keeps recent refusals, so this is a stored type.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

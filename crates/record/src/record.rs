@@ -47,7 +47,7 @@ pub const SKETCH: usize = 4_096;
 pub const FEWEST_STAYING: usize = 2;
 
 /// What a node offers to the cluster.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Profile {
     /// Where it serves HTTP.
     pub url: String,

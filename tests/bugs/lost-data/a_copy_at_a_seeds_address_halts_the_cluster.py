@@ -1,12 +1,12 @@
 """While the cluster is down, a backup is restored on its first seed, with the same command line, and a new node joins that.
 When the other two seeds return, the new node's call halts them, and only the copy answers. It denies a saved result.
 
-A right copy refuses the cluster's token. The cluster names the voter that it lacks, and goes on once that is back, even empty.
+A right copy refuses the cluster's token. The two sound voters serve beside it, and the first joins them once it is emptied.
 """
 
 import shutil
 
-from _storage_nodes import Nodes, patiently
+from _storage_nodes import Nodes
 from samples import POINT, sites
 from verdict import verdict
 
@@ -24,15 +24,14 @@ with Nodes(4, seeds=3) as nodes:
     nodes.restart(0, 3)
     nodes.start(1, 2)
     copy = [nodes.state(fit, node, 30) for node in (0, 3)]
-    waiting = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0", node=1), 5)
+    beside = [nodes.state(fit, node, 30) for node in (1, 2)]
     nodes.kill(0)
     nodes.wipe(0)
     nodes.give(nodes.keys[1], 0)
     nodes.start(0)
-    read = nodes.state(fit, 1, 30)
+    read = nodes.state(fit, 0, 30)
 
-is_named = getattr(waiting, "retryable", False) and nodes.addresses[0] in waiting.message
 verdict(
-    read != "saved" or copy != ["unauthorized"] * 2 or not is_named,
-    f"the copy says {copy}; an old seed says '{waiting}', and with the first emptied {read}",
+    read != "saved" or copy != ["unauthorized"] * 2 or beside != ["saved"] * 2,
+    f"the copy says {copy}; the old seeds say {beside}, and the first, once it is emptied, {read}",
 )

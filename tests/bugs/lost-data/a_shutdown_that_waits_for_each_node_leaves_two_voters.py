@@ -1,13 +1,15 @@
-"""Five nodes are stopped with SIGTERM, each of the first three once the last has exited. One of the other two never returns,
-and four nodes stay down, since the first three have retired.
+"""Five nodes are stopped with SIGTERM, each of the first three once the last has exited. One of the other two loses its disk.
+The cluster stayed down even with an empty node at that address, which is what its refusal advised.
 
-After SIGINT they would go on.
+The last two go on saving results, and one of them may come back old, so the other four must wait for the fifth
+(journal/small-clusters.md). A right cluster names it, and goes on as soon as it is back, even empty.
 """
 
 import signal
 
 from _storage_nodes import Nodes, patiently
-from samples import POINT, sites
+from cluster import history
+from samples import point, sites
 from verdict import verdict
 
 with Nodes(5, seeds=3) as nodes:
@@ -15,11 +17,19 @@ with Nodes(5, seeds=3) as nodes:
     nodes.restart(3, 4)
     nodes.await_voters(5)
     fit = nodes.new_fit(nodes.upload(sites(100)))
-    nodes.evaluate(fit, POINT)
+    saved = [nodes.evaluate(fit, point(0))]
     for node in range(3):
         nodes.kill(node, sent=signal.SIGTERM)
+    saved.append(nodes.evaluate(fit, point(1), 3))
+    assert [evaluation["state"] for evaluation in saved] == ["saved"] * 2
     nodes.kill(3, 4)
     nodes.start(0, 1, 2, 3)
-    read = patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0")["state"], 8)
+    refusal = str(patiently(lambda: history(nodes, fit, 3), 5))
+    nodes.wipe(4)
+    nodes.start(4)
+    read = patiently(lambda: history(nodes, fit), 30)
 
-verdict(read != "saved", f"four of five are back, and say of a saved result: {read}")
+verdict(
+    nodes.addresses[4] not in refusal or "with an empty folder" not in refusal or read != saved,
+    f"four of five say '{refusal}', and with an empty fifth {'both results' if read == saved else read}",
+)

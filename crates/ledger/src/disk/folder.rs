@@ -16,6 +16,7 @@ use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 const HALTED: &str = "second-cluster";
 
 /// A data folder that a node may start on.
+#[derive(Default)]
 pub struct Folder {
     dir: PathBuf,
     cluster: Option<ClusterId>,

@@ -9,6 +9,7 @@ pub mod founding;
 mod log;
 pub mod machine;
 mod pulse;
+pub mod receipt;
 pub mod reserve;
 pub mod seals;
 pub mod store;

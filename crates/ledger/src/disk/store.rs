@@ -48,6 +48,8 @@ pub type Fences = BTreeMap<SocketAddr, Raising>;
 #[derive(Default)]
 pub struct Contents {
     pub disk: Option<DiskId>,
+    /// The address at which this folder last was a member.
+    pub address: Option<SocketAddr>,
     pub directory: Directory,
     pub vote: Option<Vote>,
     pub fences: Fences,
@@ -67,6 +69,7 @@ pub struct Contents {
 #[derive(Clone)]
 pub enum Write {
     Disk(DiskId),
+    Address(SocketAddr),
     Directory(Directory),
     Vote(Vote),
     Objector(Option<SocketAddr>),
@@ -141,6 +144,7 @@ impl Contents {
         match write {
             Write::Disk(disk) => self.disk = Some(disk),
             Write::Directory(directory) => self.directory = directory,
+            Write::Address(address) => self.address = Some(address),
             Write::Objector(objector) => self.objector = objector,
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
@@ -382,6 +386,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "disk" => contents.disk = Some(parse(value.value())?),
             "directory" => contents.directory = parse(value.value())?,
             "vote" => contents.vote = Some(parse(value.value())?),
+            "address" => contents.address = Some(parse(value.value())?),
             "objector" => contents.objector = parse(value.value())?,
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
@@ -478,6 +483,7 @@ pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool
         let (name, value) = match write {
             Write::Disk(disk) => ("disk", encode(&disk)),
             Write::Directory(directory) => ("directory", encode(&directory)),
+            Write::Address(address) => ("address", encode(&address)),
             Write::Objector(objector) => ("objector", encode(&objector)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => {

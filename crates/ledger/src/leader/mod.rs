@@ -10,6 +10,7 @@ mod detector;
 pub(crate) mod forgetting;
 mod pages;
 mod probing;
+mod receipts;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -42,7 +43,7 @@ pub use self::requests::LONGEST_PAGE;
 pub use self::upgrades::proofread;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::raft::Proposal;
+use crate::raft::{LogId, Proposal};
 use crate::survey::{is_within_reach, knock};
 use crate::voter::Voter;
 
@@ -67,6 +68,8 @@ pub struct Office {
     history: Mutex<History>,
     /// The nodes that could not be taught the log, and when.
     benched: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// The last entry that this office has put in the receipt.
+    receipted: tokio::sync::Mutex<Option<LogId>>,
     ended: CancellationToken,
 }
 
@@ -117,6 +120,7 @@ impl Office {
             rates: Mutex::default(),
             history: Mutex::default(),
             benched: Mutex::default(),
+            receipted: tokio::sync::Mutex::default(),
             ended: CancellationToken::new(),
         }
     }

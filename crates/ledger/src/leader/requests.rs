@@ -48,6 +48,7 @@ impl Office {
             };
             // A read waits too, since that is how a client learns that a result is saved.
             self.until_in_enough_zones().await?;
+            self.write_receipt().await?;
             let outcome = match outcome {
                 // Reading a page is dear, so it is done only for a caller who has waited its turn to have room for one.
                 Ok(Reply::Shelved(_)) if most_bytes < LONGEST_PAGE => {

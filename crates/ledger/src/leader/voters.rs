@@ -150,6 +150,7 @@ impl Office {
             if ready
                 && self.would_answer(&wanted).await
                 && wanted.difference(present).all(|&it| self.stays(it))
+                && self.void_receipt().await.is_some()
             {
                 let changed = self.voter.raft.change_membership(wanted.clone(), false).await;
                 tracing::info!(voters = ?wanted, done = changed.is_ok(), "changing the voters");

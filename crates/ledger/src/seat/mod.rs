@@ -9,8 +9,11 @@ mod network;
 mod outdated;
 mod retirement;
 mod succession;
+#[cfg(test)]
+mod tests;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -29,7 +32,7 @@ use crate::disk::store::{Store, Write};
 use crate::leader;
 use crate::raft::{self, Vote};
 use crate::survey::gate::Floor;
-use crate::survey::{self, Survey, fence, knock};
+use crate::survey::{self, Survey, fence, knock, vacancy};
 use crate::voter::{Raft, Voter};
 use crate::wire::Service;
 
@@ -39,8 +42,22 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 /// Whether the node should vote and cannot yet. One whose disk has failed is not trying to.
 pub fn is_being_taken(context: &Context) -> bool {
     let is_named = context.directory.borrow().voters.contains(&context.address);
-    let is_seated = context.voter.borrow().as_ref().is_some_and(|voter| voter.is_caught_up());
+    let is_seated = context.voter.borrow().as_ref().is_some_and(|voter| {
+        // Amid a change, the first set is the one that is being replaced, and a majority of it is still needed.
+        let membership = voter.raft.server_metrics().borrow_watched().membership_config.clone();
+        let sets = membership.membership().get_joint_config();
+        voter.is_caught_up() && (sets.len() < 2 || sets[0].contains(&context.address))
+    });
     is_named && !is_seated && context.store.lock().is_some()
+}
+
+/// Whether the node has no vote, and has yet to see all the `voters` at their addresses.
+pub async fn may_be_offered(context: &Context, voters: &[SocketAddr]) -> bool {
+    let has_found_its_place = context.has_found_its_place.load(Ordering::Relaxed)
+        || voters.contains(&context.address)
+        || survey::are_all_there(context, voters).await;
+    context.has_found_its_place.fetch_or(has_found_its_place, Ordering::Relaxed);
+    !has_found_its_place
 }
 
 /// Returns when this node, as a voter that knows of no leader, learns of one.
@@ -100,6 +117,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
                 () = keep_calling(&context, &store) => {}
+                () = vacancy::keep_announcing(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
                 () = retirement::until_left_behind(&context, &store) => is_left_behind = true,
             }
@@ -152,6 +170,12 @@ async fn remember(context: &Context, store: &Store) {
             // A node that could not read its file at the start goes by a stand-in, which must not replace the disk's id.
             if kept.disk.is_none() {
                 writes.push(Write::Disk(context.disk));
+            }
+            // A folder that has moved speaks for its former address only until it has a part at this one.
+            let has_arrived =
+                kept.address.is_none() || context.is_led() || current.voters.contains(&context.address);
+            if has_arrived && kept.address != Some(context.address) {
+                writes.push(Write::Address(context.address));
             }
             if kept.objector != objector {
                 writes.push(Write::Objector(objector));
@@ -216,8 +240,9 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     let floor = loop {
         match survey.fenced_floor(context, store).await? {
             Some(floor) => break floor,
-            None => sleep(pause).await,
+            None => survey.copy_tails(context, store).await?,
         }
+        sleep(pause).await;
         pause = context.config.tick().min(pause * 2);
     };
     let voter = start_raft(context, store, lineage, floor).await?;

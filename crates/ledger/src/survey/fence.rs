@@ -50,7 +50,7 @@ pub async fn keep_lifting(context: &Context, store: &Store) {
             let voters = testify(store).voters;
             fences.retain(|node, _| voters.iter().any(|voters| voters.contains(node)));
         }
-        let answers = join_all(fences.keys().map(|&voter| ask(context, voter, Question::Campaign))).await;
+        let answers = join_all(fences.keys().map(|&voter| ask(context, voter, &Question::Campaign))).await;
         let mut lifts = Vec::new();
         for ((voter, raising), answer) in fences.into_iter().zip(answers) {
             let Some(Statement::Campaign(vote)) = answer else { continue };

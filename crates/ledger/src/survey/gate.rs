@@ -16,6 +16,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::disk::receipt::Receipt;
 use crate::raft::{LogId, Vote};
 
 /// What one node's disk says.
@@ -34,6 +35,9 @@ pub struct Testimony {
     pub is_unused: bool,
     /// The log index of its last change of voters.
     pub as_of: u64,
+    /// Whether the voter's seat is [vacant](super::vacancy): its disk is accounted for, but nobody votes at its address.
+    #[serde(skip)]
+    pub is_vacant: bool,
 }
 
 impl Testimony {
@@ -63,14 +67,19 @@ pub enum Finding {
 }
 
 /// Weighs the disks that answered, this node's among them. `witnessed` is an index known to be committed.
-pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64) -> Finding {
+pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64, receipt: Option<&Receipt>) -> Finding {
     let (Some(newest), Some(log)) = (newest(disks), longest_in_reach(disks)) else { return Finding::TooFew };
     let vote = disks.values().filter_map(|disk| disk.vote).max_by_key(|vote| vote.leader_id);
     let floor = Floor { vote, log };
     if disks.values().any(|disk| disk.leads) {
         return Finding::Sure(floor);
     }
-    if !newest.voters.iter().all(|voters| outvote_a_stale_disk(voters, disks, newest.is_unused)) {
+    let are_enough = |voters: &BTreeSet<SocketAddr>| {
+        let has_receipt = receipt.is_some_and(|it| it.voters == *voters && it.last <= log);
+        let is_vouched_for = newest.is_unused || has_receipt || has_a_third_disk(voters, disks);
+        outvote_a_stale_disk(voters, disks, log, is_vouched_for)
+    };
+    if !newest.voters.iter().all(are_enough) {
         Finding::TooFew
     } else if log.index < witnessed {
         Finding::Incomplete
@@ -84,9 +93,14 @@ pub fn newest(disks: &BTreeMap<SocketAddr, Testimony>) -> Option<&Testimony> {
     disks.values().max_by_key(|disk| disk.last)
 }
 
+/// The disk of the node that has answered at this address.
+pub fn seated<'a>(disks: &'a BTreeMap<SocketAddr, Testimony>, node: &SocketAddr) -> Option<&'a Testimony> {
+    disks.get(node).filter(|disk| !disk.is_vacant)
+}
+
 /// The latest log of a voter or a leader. A leader that has retired may be left with entries that it can never pass on.
 fn longest_in_reach(disks: &BTreeMap<SocketAddr, Testimony>) -> Option<LogId> {
-    let voters = newest(disks)?.voters.iter().flatten().filter_map(|voter| disks.get(voter));
+    let voters = newest(disks)?.voters.iter().flatten().filter_map(|voter| seated(disks, voter));
     voters.chain(disks.values().filter(|disk| disk.leads)).filter_map(|disk| disk.last).max()
 }
 
@@ -98,26 +112,41 @@ pub fn unheard(disks: &BTreeMap<SocketAddr, Testimony>) -> BTreeSet<SocketAddr> 
     }
     let contenders = disks.values().flat_map(|disk| &disk.contenders);
     let floor = longest_in_reach(disks);
-    contenders.filter(|node| disks.get(node).is_none_or(|disk| disk.last > floor)).copied().collect()
+    contenders.filter(|node| seated(disks, node).is_none_or(|disk| disk.last > floor)).copied().collect()
 }
 
 /// Whether every majority shares two disks with those heard, and those that are not empty are a majority.
 ///
 /// Empty disks may be those of voters that retired long ago, so even all the voters together are too few unless most
 /// are written. That the rest have kept running proves nothing: they may have been voted out while they were suspended or
-/// cut off. The exception is a log that is still unused.
+/// cut off. The exception is a log that something else vouches for.
 fn outvote_a_stale_disk(
     voters: &BTreeSet<SocketAddr>,
     disks: &BTreeMap<SocketAddr, Testimony>,
-    is_unused: bool,
+    floor: LogId,
+    is_vouched_for: bool,
 ) -> bool {
-    let heard: Vec<_> = voters.iter().filter_map(|voter| disks.get(voter)).collect();
+    // A vacant seat's disk counts only once a voter that can be elected has all of its log.
+    let heard =
+        Vec::from_iter(voters.iter().filter_map(|it| disks.get(it)).filter(|it| it.last <= Some(floor)));
     let written = heard.iter().filter(|disk| disk.last.is_some()).count();
-    let minority = voters.len().saturating_sub(1) / 2;
-    if heard.len() < voters.len() {
-        return heard.len() >= minority + 2 && 2 * written > voters.len();
-    }
-    2 * written > voters.len() || is_unused
+    let seated = heard.iter().filter(|disk| !disk.is_vacant).count();
+    let needed = voters.len().min(voters.len().saturating_sub(1) / 2 + 2);
+    (heard.len() >= needed && 2 * written.min(seated) > voters.len())
+        || (seated == voters.len() && is_vouched_for)
+}
+
+/// Whether there are two `voters`, one of them has a log, and so has a third node that has voted beside both.
+///
+/// The three then have two logs, which would have been enough if the third had kept its seat. Had it got a vote since,
+/// its log would be the newest, and would name the voters.
+fn has_a_third_disk(voters: &BTreeSet<SocketAddr>, disks: &BTreeMap<SocketAddr, Testimony>) -> bool {
+    let is_third = |(node, disk): (&SocketAddr, &Testimony)| {
+        let has_voted_beside_both = disk.contenders.contains(node) && disk.contenders.is_superset(voters);
+        !voters.contains(node) && disk.last.is_some() && has_voted_beside_both
+    };
+    let has_log = |voter| disks.get(voter).is_some_and(|disk| disk.last.is_some());
+    voters.len() == 2 && voters.iter().any(has_log) && disks.iter().any(is_third)
 }
 
 #[cfg(test)]
@@ -148,7 +177,7 @@ mod tests {
                         false => disk(n, if holders >> node & 1 == 1 { 9 } else { 5 }),
                     };
                     let answered = (0..n).filter(|node| heard >> node & 1 == 1);
-                    let finding = weigh(&answered.map(|node| (address(node), says(node))).collect(), 0);
+                    let finding = weigh(&answered.map(|node| (address(node), says(node))).collect(), 0, None);
                     let written = (heard & !(u32::from(wiped) << stale)).count_ones() as usize;
                     match finding {
                         // An empty disk completes no majority.
@@ -165,7 +194,7 @@ mod tests {
     fn empty_disks_do_not_vouch_for_one_that_may_be_a_former_voters() {
         let among_empty = |voters: usize, written: &[Testimony]| {
             let says = |node| (address(node), written.get(node).cloned().unwrap_or_default());
-            weigh(&(0..voters).map(says).collect(), 0) != Finding::TooFew
+            weigh(&(0..voters).map(says).collect(), 0, None) != Finding::TooFew
         };
         assert!(!among_empty(2, &[disk(2, 5)]));
         assert!(!among_empty(4, &[disk(4, 5), disk(4, 5)]));
@@ -181,14 +210,14 @@ mod tests {
         let says =
             |(node, last)| (address(node), Testimony { contenders: contenders.clone(), ..disk(2, last) });
         let disks = [(0, 5), (1, 4), (2, 6)].map(says).into();
-        assert!(matches!(weigh(&disks, 5), Finding::Sure(floor) if floor.log.index == 5));
+        assert!(matches!(weigh(&disks, 5, None), Finding::Sure(floor) if floor.log.index == 5));
         assert_eq!(unheard(&disks), [address(2)].into());
     }
 
     #[test]
     fn any_witness_of_a_later_commit_shuts_the_gate() {
         let disks = (0..3).map(|node| (address(node), disk(3, 5))).collect();
-        assert!(matches!(weigh(&disks, 5), Finding::Sure(_)));
-        assert_eq!(weigh(&disks, 6), Finding::Incomplete);
+        assert!(matches!(weigh(&disks, 5, None), Finding::Sure(_)));
+        assert_eq!(weigh(&disks, 6, None), Finding::Incomplete);
     }
 }

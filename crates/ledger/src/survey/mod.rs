@@ -2,6 +2,9 @@
 
 pub mod fence;
 pub mod gate;
+#[cfg(test)]
+mod model;
+pub mod vacancy;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -14,12 +17,14 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use record::Error;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use self::gate::{Finding, Floor, Testimony, weigh};
 use crate::context::Context;
+use crate::disk::receipt::Receipt;
 use crate::disk::store::{Contents, Store};
-use crate::raft::Vote;
+use crate::raft::{Entry, LogId, Vote};
 use crate::wire::Service;
 
 #[derive(Serialize, Deserialize)]
@@ -32,6 +37,12 @@ pub enum Question {
     Campaign,
     /// Does that node answer it?
     Reach(SocketAddr),
+    /// Asks nothing, but says that a voter's folder is no longer at its `seat`.
+    Vacated { seat: SocketAddr, moved_to: Option<SocketAddr> },
+    /// As [`Self::Disk`], if its folder has moved from this voter's address.
+    DiskOf(SocketAddr, BTreeSet<SocketAddr>),
+    /// What follows this entry in its log?
+    Tail(LogId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,16 +51,21 @@ pub enum Statement {
     Disk(Testimony),
     Campaign(Option<Vote>),
     Reach(bool),
+    Tail(Vec<Entry>),
 }
 
-pub async fn ask(context: &Context, to: SocketAddr, question: Question) -> Option<Statement> {
-    context.call(to, Service::Surveys, &question, context.config.beat()).await.ok()
+pub async fn ask(context: &Context, to: SocketAddr, question: &Question) -> Option<Statement> {
+    context.call(to, Service::Surveys, question, context.config.beat()).await.ok()
 }
 
 /// Reminds nodes that this cluster exists. Takes two ticks, whoever answers.
 pub async fn knock(context: &Context, doors: &[SocketAddr]) {
+    tell(context, doors, &Question::Knock).await;
+}
+
+async fn tell(context: &Context, doors: &[SocketAddr], news: &Question) {
     let others = doors.iter().filter(|&&door| door != context.address);
-    let knocks = join_all(others.map(|&door| ask(context, door, Question::Knock)));
+    let knocks = join_all(others.map(|&door| ask(context, door, news)));
     let pause = context.config.tick() * 2;
     drop(tokio::join!(timeout(pause, knocks), sleep(pause)));
 }
@@ -57,6 +73,22 @@ pub async fn knock(context: &Context, doors: &[SocketAddr]) {
 /// Whether `node` answers this one, or any of the `voters` that this one reaches.
 pub async fn is_within_reach(context: &Context, node: SocketAddr, voters: &[SocketAddr]) -> bool {
     reached_by(context, node, voters).await.contains(&true)
+}
+
+/// Whether each of the `voters` is at its address, as far as this node or any of them can tell.
+pub async fn are_all_there(context: &Context, voters: &[SocketAddr]) -> bool {
+    let is_there = async |&voter: &SocketAddr| {
+        match context
+            .call::<Statement>(voter, Service::Surveys, &Question::Knock, context.config.tick())
+            .await
+        {
+            Ok(_) => true,
+            // Its disk has failed, or its address now leads to a node that advertises another.
+            Err(transport::Error::Declined) => false,
+            Err(_) => is_within_reach(context, voter, voters).await,
+        }
+    };
+    !join_all(voters.iter().map(is_there)).await.contains(&false)
 }
 
 /// For each of the `voters` that replies, whether `node` answers it.
@@ -86,7 +118,13 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
         Question::Knock => Statement::Heard,
         Question::Campaign => Statement::Campaign(fence::campaign(&context, &store)),
         Question::Reach(node) => Statement::Reach(context.ping(node).await.is_ok()),
-        Question::Disk(unheard) => {
+        Question::Vacated { seat, moved_to } => {
+            vacancy::note(&context, seat, moved_to);
+            Statement::Heard
+        }
+        Question::Tail(last) => Statement::Tail(vacancy::tail(&store, last)),
+        Question::DiskOf(seat, _) if vacancy::former_seat(&context, &store) != Some(seat) => return None,
+        Question::Disk(unheard) | Question::DiskOf(_, unheard) => {
             if !unheard.is_empty() {
                 fence::raise(&store, context.address, &unheard).await.ok()?;
             }
@@ -100,6 +138,14 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
             Statement::Disk(Testimony { leads, ..testify(&store) })
         }
     })
+}
+
+async fn hear(context: &Context, node: SocketAddr, fenced: &BTreeSet<SocketAddr>) -> Option<Testimony> {
+    match context.call(node, Service::Surveys, &Question::Disk(fenced.clone()), context.config.beat()).await {
+        Ok(Statement::Disk(disk)) => Some(disk),
+        Ok(_) => None,
+        Err(error) => vacancy::testimony(context, node, &error, fenced).await,
+    }
 }
 
 pub fn testify(store: &Store) -> Testimony {
@@ -124,6 +170,7 @@ fn testimony(contents: &Contents) -> Testimony {
 #[derive(Default)]
 pub struct Survey {
     disks: BTreeMap<SocketAddr, Testimony>,
+    receipt: Option<Receipt>,
     last_warning: Option<Instant>,
 }
 
@@ -147,10 +194,19 @@ impl Survey {
         self.weigh(context)
     }
 
+    /// Fetches what the last round found only on the disks of vacant seats. Raft must not be running.
+    pub async fn copy_tails(&self, context: &Context, store: &Store) -> io::Result<()> {
+        for (&seat, disk) in self.disks.iter().filter(|(_, disk)| disk.is_vacant) {
+            vacancy::copy_tail(context, store, seat, disk).await?;
+        }
+        Ok(())
+    }
+
     fn weigh(&mut self, context: &Context) -> Option<Floor> {
         let directory = context.directory.borrow().clone();
         let absent = self.absent(&directory.voters);
-        let why = match weigh(&self.disks, directory.witnessed.max(directory.as_of)) {
+        let receipt = self.receipt.as_ref().filter(|receipt| Some(receipt.lineage) == directory.lineage);
+        let why = match weigh(&self.disks, directory.witnessed.max(directory.as_of), receipt) {
             Finding::Sure(floor) => {
                 context.held_up.lock().take();
                 return Some(floor);
@@ -170,16 +226,19 @@ impl Survey {
 
     /// Follows the voters named in each answer, because this node's own idea of them may be old.
     async fn gather(&mut self, context: &Context, store: &Store, fenced: &BTreeSet<SocketAddr>) {
+        if let Some(path) = context.config.receipt.clone() {
+            self.receipt = spawn_blocking(move || Receipt::read(&path)).await.ok().flatten();
+        }
         self.disks = BTreeMap::from([(context.address, testify(store))]);
         let mut asked = BTreeSet::from([context.address]);
         let mut answers = FuturesUnordered::new();
         while !self.disks.values().any(|disk| disk.leads) {
             let named = self.newest_voters().chain(context.contacts());
             for node in named.filter(|&node| asked.insert(node)) {
-                answers.push(async move { (node, ask(context, node, Question::Disk(fenced.clone())).await) });
+                answers.push(async move { (node, hear(context, node, fenced).await) });
             }
             match answers.next().await {
-                Some((node, Some(Statement::Disk(disk)))) => drop(self.disks.insert(node, disk)),
+                Some((node, Some(disk))) => drop(self.disks.insert(node, disk)),
                 Some(_) => {}
                 None => return,
             }
@@ -197,13 +256,14 @@ impl Survey {
         if voters.is_empty() {
             voters.extend(by_hearsay);
         }
-        voters.into_iter().filter(|voter| !self.disks.contains_key(voter)).collect()
+        voters.into_iter().filter(|voter| gate::seated(&self.disks, voter).is_none()).collect()
     }
 
     /// The voter that should stand first, so that a cluster does not start by waiting out a timeout.
     pub fn favourite(&self) -> Option<SocketAddr> {
         let leaderless = !self.disks.values().any(|disk| disk.leads);
-        let present = self.newest_voters().filter_map(|voter| Some((self.disks.get(&voter)?.last, voter)));
+        let present =
+            self.newest_voters().filter_map(|voter| Some((gate::seated(&self.disks, &voter)?.last, voter)));
         present.max().map(|(_, voter)| voter).filter(|_| leaderless)
     }
 }
@@ -213,7 +273,6 @@ mod tests {
     use openraft::EntryPayload;
 
     use super::*;
-    use crate::raft::{Entry, LogId};
 
     fn address(node: u16) -> SocketAddr {
         ([127, 0, 0, 1], node).into()

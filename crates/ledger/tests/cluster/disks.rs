@@ -165,11 +165,16 @@ fn a_disk_from_before_the_cluster_grew_never_leads() {
         cluster.kill(&Vec::from_iter(0..nodes));
         cluster.roll_back(0, &old);
         assert!(cluster.refusal_to_start(0).contains("holds a cluster of one"));
-        cluster.wipe(0);
         if nodes == 2 {
             cluster.recover(&[1, 0]);
         }
-        (0..nodes).for_each(|node| cluster.start(node));
+        (1..nodes).for_each(|node| cluster.start(node));
+        if nodes == 3 {
+            cluster.vacate(0);
+            cluster.assert_saved(fit, 3);
+        }
+        cluster.wipe(0);
+        cluster.start(0);
         cluster.settle();
         cluster.assert_saved(fit, 3);
     }
@@ -384,6 +389,8 @@ fn a_seed_that_once_ran_alone_is_refused_until_it_is_emptied() {
         cluster.credential = key;
         assert!(cluster.refusal_to_start(stray).contains("holds a cluster of one"));
         sound.iter().for_each(|&node| cluster.start(node));
+        cluster.vacate(stray);
+        cluster.assert_saved(fit, 3);
         cluster.wipe(stray);
         cluster.start(stray);
         cluster.settle();

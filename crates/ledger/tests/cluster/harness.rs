@@ -137,6 +137,14 @@ impl Cluster {
         opened.err().expect("the folder is refused").to_string()
     }
 
+    /// What a node does before it exits, if it has refused its folder.
+    pub fn vacate(&self, node: usize) {
+        Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let endpoint = Endpoint::bind((self.host, 0).into(), None, secret()).await.unwrap();
+            vacate(self.address(node), self.addresses(&self.awake()), endpoint, PATIENT).await;
+        });
+    }
+
     async fn open(&self, node: usize) -> std::io::Result<Folder> {
         let seeds = if self.credential == Credential::None { Seeds::None } else { Seeds::Others };
         Folder::open(
@@ -154,6 +162,11 @@ impl Cluster {
         self.folder.path().join(format!("node-{node}"))
     }
 
+    /// Nodes use this file if it exists at their start.
+    pub fn receipt(&self) -> PathBuf {
+        self.folder.path().join("receipt")
+    }
+
     pub fn start(&mut self, node: usize) {
         let profile = Profile {
             url: format!("node-{node}"),
@@ -169,6 +182,7 @@ impl Cluster {
         let mut config = Config::new(seeds, profile);
         (config.failure_timeout, config.call_timeout, config.snapshot_every) = (TIMEOUT, TIMEOUT * 2, 32);
         config.shelve_bytes = 1;
+        config.receipt = Some(self.receipt()).filter(|file| file.exists());
         (self.tune)(&mut config);
         let name = format!("node-{node}");
         let runtime =

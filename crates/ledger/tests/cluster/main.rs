@@ -6,5 +6,6 @@ mod fences;
 mod harness;
 mod losses;
 mod service;
+mod small;
 mod switchboard;
 mod zones;

@@ -47,6 +47,12 @@ pub async fn ready(app: App) -> Reply<Ready> {
             "the cluster has no voter to spare yet; this node is to become one",
         ));
     }
+    if app.ledger.may_replace_a_voter(&status.voters).await {
+        return Err(Error::new(
+            Code::Unavailable,
+            "a voter is missing; this node is ready once that one is back or replaced",
+        ));
+    }
     if status.voters.contains(&me.address) && !app.ledger.has_its_file() {
         return Err(Error::new(
             Code::Unavailable,

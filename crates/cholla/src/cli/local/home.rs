@@ -16,6 +16,7 @@ pub struct Home {
     pub key_file: PathBuf,
     pub token_file: PathBuf,
     folders: Vec<PathBuf>,
+    addresses: Vec<SocketAddr>,
     /// They are also the first voters.
     pub seeds: Vec<SocketAddr>,
 }
@@ -26,6 +27,7 @@ impl Home {
             key_file: dir.join("secret"),
             token_file: dir.join("token"),
             folders: (0..ports.nodes()).map(|node| data_folder(dir, node)).collect(),
+            addresses: (0..ports.nodes()).map(|node| ports.node(node)).collect(),
             seeds: (0..ports.seeds()).map(|node| ports.node(node)).collect(),
         }
     }
@@ -71,7 +73,7 @@ impl Home {
         Ok(match ledger::examine(first)? {
             Holding::SoleVoter => true,
             // A command that was to start more nodes has failed before any ran.
-            Holding::FirstLog { voters, .. } => !voters.iter().all(|voter| self.seeds.contains(voter)),
+            Holding::FirstLog { voters, .. } => !voters.iter().all(|voter| self.addresses.contains(voter)),
             _ => false,
         })
     }

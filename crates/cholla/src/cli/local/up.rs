@@ -1,6 +1,6 @@
 //! `cholla up`: a lasting cluster in a folder.
 
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -60,7 +60,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let description = dir.join("cluster.json");
     let _ = fs::remove_file(&description);
 
-    let flags = [options.resources.share(nodes, usize::MAX), options.node_flags].concat();
+    let receipt = receipt_flags(&dir, nodes).map_err(cannot(format!("use {}", dir.display())))?;
+    let flags = [options.resources.share(nodes, usize::MAX), receipt, options.node_flags].concat();
     let mut cluster = Cluster::spawn(&dir, ports, options.zones, &flags, |_| Ok(()))?;
     interrupts.guard(async { until_voters_rest(cluster.ready().await?).await }).await?;
     claim.keep();
@@ -84,6 +85,21 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     cluster.stop(GRACE).await;
     Ok(())
+}
+
+/// Gives two nodes a file to share, by which either folder can be trusted if the other is lost. More nodes would not
+/// keep it up to date, so for them it is removed.
+fn receipt_flags(dir: &Path, nodes: usize) -> io::Result<Vec<String>> {
+    let path = dir.join("receipt");
+    if nodes == 2 {
+        fs::File::options().create(true).append(true).mode(0o600).open(&path)?;
+        return Ok(vec!["--receipt".into(), path.display().to_string()]);
+    }
+    if path.exists() {
+        fs::remove_file(path)?;
+        crate::cli::founding::sync(dir)?;
+    }
+    Ok(Vec::new())
 }
 
 /// The first voters are neighbours. Until the leader has moved them apart, one rack's loss could stop the cluster.
