@@ -31,7 +31,15 @@ any nodes silent or moved; any retired ones emptied or taken by a stranger; and 
 - Some node that can vote has that floor.
 - With all nodes up and one of them at fault, the gate opens, but for the cases of two voters below.
 
-RESULTS
+| Nodes | Changes | Scenes | The gate opens | It has to | Former quorums | In CI |
+|---|---|---|---|---|---|---|
+| 3 | 4 | 1,097,129 | 204,967 | 135,748 | 0 | yes |
+| 4 | 2 | 8,925,176 | 1,807,637 | 602,769 | 192 | yes |
+| 5 | 1 | 11,967,068 | 2,556,190 | 297,422 | 0 | yes |
+| 4 | 3 | 125,166,721 | 25,648,461 | 8,852,335 | 7,768 | no |
+
+It caught three planted faults: a pair that needs no third log, a gate that ignores that log, and a moved log that counts before it is copied. It missed two. One was a third log that vouches for any number of voters, which denied nothing on four nodes.
+The other was a receipt that is not compared with the log. That takes two bad disks to show, as `tests/cluster/small.rs` has.
 
 It has one term, so it says nothing of votes. `seat/tests.rs` and `tests/cluster/fences.rs` test those.
 

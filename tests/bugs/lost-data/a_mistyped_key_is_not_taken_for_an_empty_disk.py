@@ -1,5 +1,5 @@
-"""A voter's machine that runs another cluster counts as an empty disk. One with a mistyped key must not, since its folder
-may have the only copy of a result. This guards that fix, and never showed a bug.
+"""A voter's machine that runs another cluster counts as an empty disk. One with a mistyped key must not, since its
+folder may have the only copy of a result. This guards that fix, and never showed a bug.
 
 Only node 0 has the result here. A right cluster waits while either part of that node's key is wrong.
 """

@@ -1,5 +1,5 @@
-"""Three nodes stop. One comes back with the cluster's key and a folder that it refuses: its own from when it was alone, or
-another cluster's. The two sound voters waited for an operator.
+"""Three nodes stop. One comes back with the cluster's key and a folder that it refuses: its own from when it was
+alone, or another cluster's. The two sound voters waited for an operator.
 
 A right node says why it exits, and the other two go on, as they do beside an empty disk.
 """

@@ -1,7 +1,8 @@
 """Three nodes are killed amid work, and one comes back with its folder at a new address. The seeds are as they were.
 With all three up on sound disks, the cluster waited for the old address.
 
-A right cluster goes on by itself, and gives the new address a vote. It is the leader that moves, whose log is the longest.
+A right cluster goes on by itself, and gives the new address a vote. It is the leader that moves, whose log is the
+longest.
 """
 
 import contextlib

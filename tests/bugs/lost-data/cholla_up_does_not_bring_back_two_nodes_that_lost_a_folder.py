@@ -1,7 +1,7 @@
 """After one folder of `cholla up --nodes 2` was lost, the same command waited for `cholla recover`.
 
-A right program comes back with every result, whichever folder is lost and however the nodes ended. But if the other folder
-is an old copy, it waits and names that command.
+A right program comes back with every result, whichever folder is lost and however the nodes ended. But if the other
+folder is an old copy, it waits and names that command.
 """
 
 import shutil

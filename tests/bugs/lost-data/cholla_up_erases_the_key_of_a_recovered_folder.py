@@ -1,5 +1,5 @@
-"""Of five folders only `node-0` remains, and is recovered with all five nodes as voters. `cholla up --nodes 5` took it for a
-cluster of one that could not grow, refused it, and erased its key.
+"""Of five folders only `node-0` remains, and is recovered with all five nodes as voters. `cholla up --nodes 5` took it
+for a cluster of one that could not grow, refused it, and erased its key.
 
 A right program comes back with the saved result, under the same key and token.
 """
