@@ -12,7 +12,7 @@ Found by independent testing of those fixes, before their release. The cases are
 | Two wholly faulty sensors of 14 are not flagged | By reading, their neighbours inflate the median in `queries/src/screening/misfits.rs` | open | `two_faulty_sensors_hide_each_other_in_a_small_network` |
 | A prediction that 555d46dc answered is `too_large` | Where rounding may spoil a variance, it is made again in double-double, whether or not that fits. We kept that, since the old bug was a wrong number. Only `duties.rs` knows the nodes' memory, and it no longer has the first answer | open | `a_prediction_is_refused_for_digits_that_do_not_fit` |
 | A voter on a new, read-only disk is ready, so the next disk is replaced and the cluster stops | Readiness does not ask whether a voter has a ledger | mended: it asks | `a_voter_whose_new_disk_is_read_only_is_ready` |
-| A node of 555d46dc that returns after the others were upgraded cannot vote, and hangs work on over eight parts until it is upgraded | Format 18's rules come into force once all members are upgraded, and an older node may still join | open | none: it takes that release |
+| A node of 555d46dc that returns after the others were upgraded cannot vote, and hangs work on over eight parts until it is upgraded | Format 18's rules come into force once all members are upgraded, and an older node may still join | [mended](bug-earlier-release-returns.md): it is kept out | `a_node_of_an_earlier_release_joins_after_the_upgrade` |
 | A finished map was thrown away when the record was nearly full | Its file counted as a new dataset | mended: a run's result is exempt | `a_nearly_full_record_throws_a_finished_map_away` |
 
 Leads without a case: faults of +1,000 often leave a screening unfinished, with a warning. A panel's fit can take 56 evaluations where it took one, so a small `--max-evaluations` may end it unconverged.

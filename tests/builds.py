@@ -12,3 +12,12 @@ def another_build(binary: str, log: Path, folder: Path) -> str:
     copy.write_bytes(program.replace(mark, b"upgraded"))
     copy.chmod(0o700)
     return str(copy)
+
+
+def without_the_newest_rules(binary: str, log: Path, folder: Path) -> str:
+    """Another build, which like an earlier release cannot read the command that puts this format's rules in force."""
+    copy = Path(another_build(binary, log, folder))
+    program = copy.read_bytes()
+    assert b"AdoptFor" in program
+    copy.write_bytes(program.replace(b"AdoptFor", b"Unheard_"))
+    return str(copy)

@@ -67,6 +67,8 @@ pub struct Office {
     history: Mutex<History>,
     /// The nodes that could not be taught the log, and when.
     benched: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// Whether each other build knows a format's rules.
+    known_formats: Mutex<BTreeMap<(String, u32), bool>>,
     ended: CancellationToken,
 }
 
@@ -117,6 +119,7 @@ impl Office {
             rates: Mutex::default(),
             history: Mutex::default(),
             benched: Mutex::default(),
+            known_formats: Mutex::default(),
             ended: CancellationToken::new(),
         }
     }

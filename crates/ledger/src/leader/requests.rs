@@ -36,7 +36,12 @@ impl Office {
                 Request::Read { query, hold, most_bytes, token } => {
                     (self.read(query, token, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
-                Request::Beat(beat) => return self.beat(beat).await.map(Ok),
+                Request::Beat(beat) => {
+                    return match Box::pin(self.check_release(&beat.member)).await {
+                        Ok(()) => self.beat(beat).await.map(Ok),
+                        Err(refusal) => Some(Err(refusal)),
+                    };
+                }
                 Request::Timing(timing) => {
                     self.rates.lock().note(timing, Instant::now());
                     return Some(Ok(Reply::Done));

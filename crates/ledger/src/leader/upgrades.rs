@@ -1,16 +1,21 @@
-//! Logging only what every voter can read, while they run two builds.
+//! Logging only what every voter can read while they run two builds, and keeping earlier releases out afterwards.
 //!
 //! A voter refuses an entry that it does not wholly understand, so it would fall behind until it was upgraded. The leader
 //! spares it that by showing each command to the other build first. Nothing but the size of the quorum depends on this.
+//!
+//! Once all members run the leader's build, its format's rules come into force. A release that does not know them could
+//! neither follow the log nor read its assignments, so it is no member: it gets no work, no vote and no copies.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use itertools::Itertools;
+use record::Member;
 use record::state::Command;
 
 use super::Office;
+use crate::Error;
 use crate::context::Context;
 use crate::wire::{Service, decode, encode};
 
@@ -20,6 +25,52 @@ pub async fn proofread(_: Arc<Context>, command: Bytes) -> Option<bool> {
 }
 
 impl Office {
+    /// Whether all voters are members, and all members run this build. Any of them can then read a new command.
+    fn is_upgrade_over(&self) -> bool {
+        let voters = Vec::from_iter(self.voter.record.membership().voter_ids());
+        let state = self.voter.record.state();
+        voters.iter().all(|voter| state.member_at(voter).is_some())
+            && state.members().all(|member| member.profile.build == self.context.config.profile.build)
+    }
+
+    /// Puts this format's rules in force, if they are not yet and can be.
+    pub(super) async fn adopt_new_rules(&self) {
+        let are_in_force = self.voter.record.state().has_format_19();
+        if !are_in_force && self.is_upgrade_over() {
+            self.propose(Command::AdoptFormat19).await;
+        }
+    }
+
+    /// Refuses a node whose release is older than the rules in force. One of another build joins only when that is known.
+    pub(super) async fn check_release(&self, node: &Member) -> Result<(), Error> {
+        match self.knows_the_rules(node).await {
+            Some(true) => Ok(()),
+            None => self.voter.record.state().member(node.peer.id).map(drop).ok_or(Error::Unavailable),
+            Some(false) => {
+                tracing::warn!(node = %node.peer.address, "keeping out a node of an earlier release; upgrade it");
+                // Earlier releases can read this refusal, and show it in their log and under `/v1/ready`.
+                Err(Error::NoBackup(
+                    "its release is older than the cluster's; upgrade it, so that it can join".into(),
+                ))
+            }
+        }
+    }
+
+    /// The first node to answer speaks for its build.
+    async fn knows_the_rules(&self, Member { peer, profile, .. }: &Member) -> Option<bool> {
+        let (config, rules) = (&self.context.config, self.voter.record.state().rules_in_force());
+        let Some((format, command)) = rules.filter(|_| profile.build != config.profile.build) else {
+            return Some(true);
+        };
+        let question = (profile.build.clone(), format);
+        if let Some(&knows) = self.known_formats.lock().get(&question) {
+            return Some(knows);
+        }
+        let knows = self.context.call(peer.address, Service::Proofs, &command, config.beat()).await.ok()?;
+        self.known_formats.lock().insert(question, knows);
+        Some(knows)
+    }
+
     /// False if a voter says that it could not read the `command`. The first to answer speaks for its build.
     pub(super) async fn is_understood(&self, command: &Command) -> bool {
         let (context, voters) = (&*self.context, Vec::from_iter(self.voter.record.membership().voter_ids()));

@@ -23,22 +23,6 @@ impl Office {
         full > 0 && present.len() - full <= voters.len() / 2
     }
 
-    /// Whether all voters are members, and all members run this build. Any of them can then read a new command.
-    fn is_upgrade_over(&self) -> bool {
-        let voters = Vec::from_iter(self.voter.record.membership().voter_ids());
-        let state = self.voter.record.state();
-        voters.iter().all(|voter| state.member_at(voter).is_some())
-            && state.members().all(|member| member.profile.build == self.context.config.profile.build)
-    }
-
-    /// Puts this format's rules in force, if they are not yet and can be.
-    pub(super) async fn adopt_new_rules(&self) {
-        let are_in_force = self.voter.record.state().keeps_every_file();
-        if !are_in_force && self.is_upgrade_over() {
-            self.propose(Command::KeepEveryFile).await;
-        }
-    }
-
     pub(super) async fn keep_tidy(&self) {
         let config = &self.context.config;
         let (mut noticed, mut renewals, mut changes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());

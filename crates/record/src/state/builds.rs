@@ -1,13 +1,30 @@
-//! Which members compute while the cluster is upgraded.
+//! Which members compute while the cluster is upgraded, and whose rules are in force.
 //!
 //! The members of a gang must run one build, or each would wait in a graph of its own. An attempt can be read only by the
 //! build that wrote it, too. So all gangs are of one build, which changes once as the nodes are upgraded in turn.
 
 use itertools::Itertools;
 
-use super::State;
+use super::{Command, State};
 
 impl State {
+    /// Whether [`Command::AdoptFormat19`] has been applied.
+    pub fn has_format_19(&self) -> bool {
+        self.has_format_19
+    }
+
+    pub(super) fn adopt_format_19(&mut self) {
+        self.has_format_19 = true;
+        self.keep_every_file();
+    }
+
+    /// The latest format whose rules are in force, and the command that put them so. Only a release that can read that
+    /// command knows them.
+    pub fn rules_in_force(&self) -> Option<(u32, Command)> {
+        let earlier = self.keeps_every_file.then_some((18, Command::KeepEveryFile));
+        self.has_format_19.then_some((19, Command::AdoptFormat19)).or(earlier)
+    }
+
     /// The build that most of the members' threads run.
     pub fn commonest_build(&self) -> Option<&str> {
         let profiles = self.members().filter(|member| !member.leaving).map(|member| &member.profile);

@@ -118,6 +118,9 @@ pub enum Command {
     KeepEveryFile,
     /// From a member of a run that keeps losing nodes: its gang holds all the tiles before this rank.
     Headway { run: RunId, rank: u64 },
+    /// From the leader, once all members run format 19 or later. It implies [`KeepEveryFile`](Self::KeepEveryFile).
+    /// Each rule that is new in that format asks for [`State::has_format_19`](super::State::has_format_19).
+    AdoptFormat19,
 }
 
 impl Command {

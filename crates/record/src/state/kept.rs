@@ -14,11 +14,6 @@ impl State {
         self.files.iter().filter(|(_, file)| file.needs_copies())
     }
 
-    /// Whether [`Command::KeepEveryFile`](super::Command::KeepEveryFile) has been applied.
-    pub fn keeps_every_file(&self) -> bool {
-        self.keeps_every_file
-    }
-
     pub(super) fn keep_every_file(&mut self) {
         self.keeps_every_file = true;
         Vec::from_iter(self.members().map(|it| it.disk)).into_iter().for_each(|it| self.reseat_disk(it));

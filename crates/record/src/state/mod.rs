@@ -146,6 +146,8 @@ pub struct State {
     /// How far the ids of uploads are ahead of the log's index.
     #[serde(default, skip_serializing_if = "is_default")]
     uploads_skipped: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_format_19: bool,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -225,6 +227,7 @@ impl State {
             Command::Copy(copies) => self.order_copies(&copies),
             Command::LapseUpload { id, touched } => self.lapse_upload(id, touched),
             Command::KeepEveryFile => self.keep_every_file(),
+            Command::AdoptFormat19 => self.adopt_format_19(),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)
