@@ -12,10 +12,14 @@ moved on. A copy gets the same outcome, or is turned away. So is a call that its
 entries of earlier releases have no ticket and replay as they did.
 
 A client's try on another node is another call, and only its idempotency key connects the two. So a deletion of a fit or a dataset that is refused as at work or unknown now stays refused under its key.
-`DELETE /v1/datasets/ID` used to ignore the key, and the OpenAPI document listed it for no deletion. Other refusals still leave the key unused, since a user may well send a request again with it once a quota is raised. So a try that got no answer may still
-open a fit or queue an evaluation after a later try was refused. That erases nothing (`lost-data/a_late_try_opens_a_fit_that_was_refused.py`, expected to fail).
+`DELETE /v1/datasets/ID` used to ignore the key, and the OpenAPI document listed it for no deletion.
 
-**Tests.** `state::tests::late`, `test_a_deletion_that_was_refused_is_not_carried_out_by_a_late_try`, `lost-data/a_refused_deletion_is_obeyed_late.py` and `memory/a_late_charge_is_never_refunded.py`.
+Other refusals at first left the key unused, since a user may well send a request again with it once a quota is raised. But a late try looks just like that, and so opened a fit after a later try was refused.
+From format 19, every refusal whose reason can pass uses up its key: `over_quota`, `too_large`, `not_found` and a revoked name. The record notes its own in the step that refuses.
+A node that refuses by itself, as it does an upload before its body, has the record note that before it answers (`node/src/http/refusals.rs`). A try that takes effect between those two steps stands.
+Amid an upgrade, such refusals are not noted. Nor is that of a node's `leave` because too few would stay, which is meant to be sent again.
 
-Cost: about 60 bytes more in the log for each write, in format 13. The record remembers the 4,096 senders that wrote last, two for each start of a node, and usually one outcome of each. A deletion that
+**Tests.** `state::tests::late`, `lost-data/a_late_try_opens_a_fit_that_was_refused.py`, `test_a_refusal_whose_reason_has_gone_lasts_under_its_key`, `test_a_deletion_that_was_refused_is_not_carried_out_by_a_late_try`, `lost-data/a_refused_deletion_is_obeyed_late.py` and `memory/a_late_charge_is_never_refunded.py`.
+
+Cost: about 60 bytes more in the log for each write, in format 13. The record remembers the 4,096 senders that wrote last, two for each start of a node, and usually one outcome of each. Each such refusal costs a read and a write, and what
 was refused must be sent again with a new key, as the command line, Python and R do anyway.

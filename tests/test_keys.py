@@ -1,7 +1,9 @@
 """An idempotency key stands for one request, whichever kind that is."""
 
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import pytest
 from cluster import Cluster, members, refusal, wait_until
 from samples import POINT, SLOW, sites
 
@@ -79,3 +81,49 @@ def test_a_deletion_that_was_refused_is_not_carried_out_by_a_late_try(cluster):
         assert late.code == "conflict" and "new key" in str(late)
         for node in range(2):
             cluster.request("DELETE", path, node=node, key=f"new {path}")
+
+
+def test_a_refusal_whose_reason_has_gone_lasts_under_its_key(cluster):
+    token = cluster.request("POST", "/v1/tokens", {"name": "lee"})["token"]
+    post = partial(cluster.request, "POST", token=token)
+    dataset = post("/v1/datasets", sites(20))["id"]
+    fit = int(post("/v1/fits", {"dataset": dataset})["id"])
+    upload = post("/v1/uploads", {"parts": 1})["id"]
+    requests = [
+        ("/v1/fits", {"dataset": dataset}, "over_quota"),
+        ("/v1/fits", {"dataset": dataset, "optimize": {}}, "over_quota"),
+        ("/v1/datasets", sites(2000), "over_quota"),
+        (f"/v1/uploads/{upload}/parts/1", sites(2001), "over_quota"),
+        (f"/v1/fits/{fit}/evaluations", {"parameters": POINT}, "over_quota"),
+        (f"/v1/fits/{fit + 1}/evaluations", {"parameters": POINT}, "not_found"),
+    ]
+    for node, quotas in enumerate([{"fits": 0, "storage": 0}, {"fits": 9, "storage": 1 << 30}]):
+        cluster.request("POST", "/v1/quotas", {"name": "lee", **quotas})
+        for key, (path, body, code) in enumerate(requests):
+            assert refusal(post, path, body, node, key=str(key)).code == code
+    for key, (path, body, _) in enumerate(requests):
+        post(path, body, key=f"new {key}")
+        assert "new key" in refusal(post, path, body, key=str(key)).message
+
+
+def test_bad_input_leaves_its_key_unused(cluster):
+    assert refusal(cluster.request, "POST", "/v1/datasets", b"x,y\n1", key="mended").code == "invalid_input"
+    assert cluster.request("POST", "/v1/datasets", sites(20), key="mended")["n"] == 20
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_the_requests_of_an_upload_are_answered_again_once_it_is_finished(cluster, count):
+    def post(path, body=None, node=0):
+        return cluster.request("POST", path, body, node, key=f"{path} of {count}")
+
+    path = "/v1/uploads/" + post("/v1/uploads", {"parts": count})["id"]
+    whole = [post(f"{path}/parts/{part + 1}", sites(30 + part)) for part in range(count)][-1]
+    dataset = post(f"{path}/finish")
+    assert post("/v1/uploads", {"parts": count}, 1) == post(f"{path}/parts/1", sites(30), 1) == whole
+    assert cluster.request("POST", f"{path}/parts/1", sites(30)) == whole
+    assert refusal(cluster.request, "POST", f"{path}/parts/1", sites(40)).code == "conflict"
+    assert post(f"{path}/finish", node=1) == dataset
+    stranger = cluster.request("POST", "/v1/tokens", {"name": "stranger"})["token"]
+    assert refusal(cluster.request, "POST", f"{path}/parts/1", sites(30), token=stranger).code == "not_found"
+    cluster.request("DELETE", f"/v1/datasets/{dataset['id']}")
+    assert refusal(post, f"{path}/parts/1", sites(30)).code == "not_found"

@@ -77,7 +77,8 @@ impl IntoResponse for Error {
                 (StatusCode::SERVICE_UNAVAILABLE, Some((header::RETRY_AFTER, "1")))
             }
         };
-        let mut response = (status, Json(Failure { error: self })).into_response();
+        let mut response =
+            (status, axum::Extension(self.code), Json(Failure { error: self })).into_response();
         response.headers_mut().extend(hint.map(|(name, value)| (name, HeaderValue::from_static(value))));
         response
     }

@@ -690,6 +690,25 @@ impl Ledger {
         self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
     }
 
+    /// Keeps any other try under this key from taking effect, unless one has. It does nothing amid an upgrade, since an
+    /// earlier leader would leave it unanswered.
+    pub async fn note_refusal(
+        &self,
+        caller: &Caller,
+        key: String,
+        refusal: record::Refusal,
+    ) -> Result<(), Error> {
+        let nobody = Caller { owner: String::new(), role: Role::Analyst };
+        let members = self.status(&nobody).await?.members;
+        if members.iter().any(|member| member.profile.build != self.config().profile.build) {
+            return Ok(());
+        }
+        match self.order(caller, Some(key), Order::NoteRefusal(refusal)).await {
+            Err(error) if error.is_outage() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// Keeps deleted files on the disks for a backup that is about to copy the ledger.
     pub async fn take_hold(&self, hold: HoldId) -> Result<(), Error> {
         self.write(Command::TakeHold(hold)).await.map(drop)

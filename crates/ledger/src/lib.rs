@@ -17,6 +17,7 @@
 //! | `route`, `presence` | finding the leader, and staying a member |
 
 mod arrival;
+mod clock;
 mod config;
 mod context;
 mod directory;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 
+use crate::clock::Reading;
 use crate::directory::Lineage;
 use crate::disk::machine::{Machine, Record};
 use crate::disk::seals;
@@ -23,6 +24,7 @@ pub struct Voter {
     pub record: Arc<Record>,
     pub lineage: Lineage,
     pub store: Store,
+    pub reading_at_start: Reading,
     /// The log that this node may once have had, until it has it again.
     pub owed: Mutex<Option<LogId>>,
     pub incoming: Mutex<Incoming>,

@@ -222,6 +222,45 @@ pub enum Error {
         /// The limit.
         most_bytes: u64,
     },
+    /// A request that was refused has come again under its key.
+    #[error(
+        "a request with this idempotency key was refused as `{}`, and so is every later one; once the reason has gone, \
+         send it with a new key",
+        .0.code()
+    )]
+    WasRefused(Refusal),
+}
+
+/// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The quota may be raised.
+    OverQuota,
+    /// The cluster may grow.
+    TooLarge,
+    /// The id may be given out.
+    NotFound,
+    /// The name may get a token again.
+    RetiredName,
+}
+
+impl Refusal {
+    pub(crate) fn of(error: &Error) -> Option<Self> {
+        match error {
+            Error::NotFound(_) => Some(Self::NotFound),
+            Error::RetiredName => Some(Self::RetiredName),
+            _ => Some(Self::OverQuota).filter(|it| it.code() == error.code()),
+        }
+    }
+
+    fn code(self) -> &'static str {
+        match self {
+            Self::OverQuota => "over_quota",
+            Self::TooLarge => "too_large",
+            Self::NotFound => "not_found",
+            Self::RetiredName => "conflict",
+        }
+    }
 }
 
 /// What was not found.
@@ -264,6 +303,7 @@ impl Error {
             Self::FirstVotersAwaited(_) | Self::TooFewLogs | Self::RecordFull { .. } => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
+            Self::WasRefused(refusal) => refusal.code(),
             Self::Forbidden => "forbidden",
             Self::Revoked => "unauthorized",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",

@@ -22,7 +22,7 @@ pub mod stored;
 pub mod wire;
 
 pub use admission::{MOST_RUNS_PER_NODE, accepts, could_hold, footprint, rehearse};
-pub use error::{Error, Kind};
+pub use error::{Error, Kind, Refusal};
 pub use quota::{Account, Amounts, DEFAULT_QUOTAS, Quotas, Resource, USUAL_OPTIMIZERS};
 pub use record::*;
 pub use seal::{seal, unseal};

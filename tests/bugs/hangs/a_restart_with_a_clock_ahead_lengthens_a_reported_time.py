@@ -1,6 +1,6 @@
 """An evaluation reports an hour too much, if all nodes restart while it runs, and come back with clocks an hour ahead.
 
-To them, the cluster was down for that hour.
+A right program goes by the machine's steady clock, which has run on.
 """
 
 from _clock_ahead import timed_across

@@ -21,7 +21,7 @@ mod zones;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, pending};
@@ -40,6 +40,7 @@ use self::detector::Detector;
 use self::pages::PageReader;
 pub use self::requests::LONGEST_PAGE;
 pub use self::upgrades::proofread;
+use crate::clock::time_of_day;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::raft::Proposal;
@@ -183,13 +184,18 @@ impl Office {
         self.propose(Command::Admit(Vec::new())).await.map(drop)
     }
 
-    /// Nodes' times of day differ, so an office goes on from the record's time by its steady clock. Only a node that has
-    /// had no leader since it started reads the time of day, for nothing else says how long the cluster was down.
+    /// Nodes' times of day differ, so an office goes on from the record's time by its steady clock. A node that has had no
+    /// leader since it started goes on from [its note](crate::clock), or, if no work is being timed, from the time of day.
     fn stamp(&self) -> Stamp {
         let (first, taken) = self.clock.get_or_init(|| {
-            let of_day = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
             let (counted, has_counted) = (self.voter.record.now(), self.context.last_beat.lock().is_some());
-            (if has_counted { counted } else { counted.max(of_day) }, Instant::now())
+            let is_timing = self.voter.record.state().has_unfinished_evaluations();
+            let first = match (has_counted, is_timing) {
+                (true, _) => counted,
+                (false, true) => self.voter.reading_at_start.carried_forward(),
+                (false, false) => time_of_day(),
+            };
+            (first.max(counted), Instant::now())
         });
         first + taken.elapsed().as_millis() as u64
     }

@@ -86,6 +86,9 @@ impl Office {
             return Some(Err(full));
         }
         Box::pin(self.adopt_new_rules()).await;
+        if command.needs_format_19() && !self.voter.record.state().has_format_19() {
+            return Some(Err(Error::UpgradeAwaited));
+        }
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (

@@ -21,6 +21,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
+use crate::clock::Reading;
 use crate::context::Context;
 use crate::directory::Lineage;
 use crate::disk::folder::{self, Folder};
@@ -230,9 +231,21 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
         () = leader::lead_when_elected(context, &voter) => {}
         _ = compaction::keep_compacting(&context.config, &voter) => {}
         _ = compaction::keep_measuring(&context.config, &voter) => {}
+        _ = keep_noting_the_time(context, &voter) => {}
         _ = succession::keep_watching(context, &voter) => {}
     }
     Err(io::Error::other("Raft has stopped"))
+}
+
+/// The record's time is known once this incarnation's own joining has been applied.
+async fn keep_noting_the_time(context: &Context, voter: &Voter) {
+    let mut reading = voter.reading_at_start.clone();
+    loop {
+        sleep(context.config.beat()).await;
+        if voter.record.state().member(context.endpoint.me().id).is_some() {
+            reading.renew(&context.dir, voter.record.now()).await;
+        }
+    }
 }
 
 /// Waits until the node knows its cluster's lineage, by memory or by hearsay.
@@ -253,6 +266,7 @@ async fn start_raft(
     lineage: Lineage,
     floor: Floor,
 ) -> io::Result<Arc<Voter>> {
+    let reading_at_start = Reading::last(&context.dir, lineage).await;
     // Uncommitted, so that the node neither resumes as a leader nor waits out a dead one's lease.
     if let Some(Vote { leader_id, .. }) = floor.vote {
         store.write(vec![Write::Vote(Vote { leader_id, committed: false })]).await?;
@@ -266,7 +280,17 @@ async fn start_raft(
     let owed = Mutex::new(Some(floor.log));
     let (raft, store) = (raft.map_err(io::Error::other)?, store.clone());
     let (incoming, backing_up, is_astray) = Default::default();
-    let voter = Arc::new(Voter { raft, record, lineage, store, owed, incoming, backing_up, is_astray });
+    let voter = Arc::new(Voter {
+        reading_at_start,
+        raft,
+        record,
+        lineage,
+        store,
+        owed,
+        incoming,
+        backing_up,
+        is_astray,
+    });
     context.voter.send_replace(Some(voter.clone()));
     Ok(voter)
 }

@@ -68,7 +68,9 @@ impl<S: Sync> FromRequestParts<S> for Key {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
         match parts.headers.get("idempotency-key").map(|key| key.to_str()) {
             None => Ok(Self(None)),
-            Some(Ok(key)) if (1..=LONGEST_KEY).contains(&key.len()) => Ok(Self(Some(key.to_owned()))),
+            Some(Ok(key)) if (1..=LONGEST_KEY).contains(&key.len()) => {
+                Ok(Self(Some(Holding::of(&parts.extensions).key.get_or_init(|| key.to_owned()).clone())))
+            }
             Some(_) => Err(invalid(format!("Idempotency-Key must be 1 to {LONGEST_KEY} ASCII characters"))),
         }
     }

@@ -20,6 +20,7 @@ mod openapi;
 mod pacing;
 mod page;
 mod quotas;
+mod refusals;
 mod room;
 mod runs;
 mod server;
@@ -47,6 +48,7 @@ pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<No
     let app = App::new(node);
     let connections = app.node.account.budget.connections.min(crate::host::open_files() / 2) as usize;
     let router = router()
+        .layer(middleware::from_fn_with_state(app.clone(), refusals::note))
         .layer(middleware::from_fn_with_state(app.clone(), pacing::hold_and_pace))
         .layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));
     server::accept(listener, tls, router.with_state(app), connections).await;

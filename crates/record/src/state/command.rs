@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::{KeyPages, Lookup};
 use super::shelf::Reference;
+use crate::Refusal;
 use crate::admission::{Decision, Place};
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
@@ -129,6 +130,11 @@ impl Command {
         matches!(self, Self::Client { .. } | Self::Bearer { .. } | Self::Report { .. } | Self::Finish { .. })
     }
 
+    /// Whether it may be logged only after [`Self::AdoptFormat19`].
+    pub fn needs_format_19(&self) -> bool {
+        matches!(self, Self::Client { order: Order::NoteRefusal(_), .. })
+    }
+
     /// Whether it brings new work, which makes the ledger grow. What ends or deletes work does not.
     pub fn brings_work(&self) -> bool {
         use Order::*;
@@ -216,6 +222,8 @@ pub enum Order {
     /// See [`Upload::doubts`].
     FinishUpload(UploadId, Option<Doubts>),
     CancelUpload(UploadId),
+    /// A node has refused the request with this key. Only the key is recorded.
+    NoteRefusal(Refusal),
 }
 
 /// Makes an order take effect once.

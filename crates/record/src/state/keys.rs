@@ -15,7 +15,7 @@ use super::{Command, Key, Order, Page, PageId, Place};
 use crate::compact::encode;
 use crate::record::{DatasetId, FitId, Upload, UploadId};
 use crate::stored;
-use crate::{Error, Kind};
+use crate::{Error, Kind, Refusal};
 
 /// Clients' keys kept for each owner, so that one owner's flood cannot push out another's.
 const GIVEN_KEPT: usize = 100_000;
@@ -42,11 +42,13 @@ pub enum Subject {
     /// It was a [`Deletion`] of what did not exist.
     Missing(Kind),
     Upload(UploadId),
+    /// It was refused, and so is whatever else comes under its key.
+    Refused(Refusal),
 }
 
 /// An order to delete a fit or a dataset, under a client's key. If it is refused, it stays refused under that key: a
 /// try that the client has given up may lie in a paused node, and must not erase what the client was told is still there.
-/// The refusal of any other order leaves its key unused.
+/// From format 19, a [`Refusal`] of any other order lasts too.
 pub struct Deletion {
     owner: String,
     key: Key,
@@ -179,6 +181,7 @@ impl Keys {
         gist: u64,
     ) -> Result<Option<Subject>, Error> {
         match self.find(owner, key).or(lookup.found.as_ref()) {
+            Some(&(_, Subject::Refused(refusal))) => Err(Error::WasRefused(refusal)),
             Some(&(first, _)) if first != gist => Err(Error::KeyReused),
             known => Ok(known.map(|&(_, subject)| subject)),
         }

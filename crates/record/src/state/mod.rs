@@ -38,7 +38,7 @@ mod tickets;
 mod tokens;
 mod tolerance;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -51,10 +51,10 @@ pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 pub use self::spread::MissingCopy;
 pub use self::tickets::Ticket;
-use crate::Error;
 pub use crate::admission::{Decision, Place};
 use crate::quota::Quotas;
 use crate::record::*;
+use crate::{Error, Refusal};
 
 /// What a command or a query comes to.
 pub type Outcome = Result<Reply, Error>;
@@ -148,6 +148,9 @@ pub struct State {
     uploads_skipped: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     has_format_19: bool,
+    /// Each owner's latest uploads in parts that have become datasets, newest first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    finished: BTreeMap<String, VecDeque<(UploadId, DatasetId)>>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -249,7 +252,19 @@ impl State {
             }
             return self.show(earlier?);
         }
-        let subject = match order {
+        let is_deletion = matches!(order, Order::DeleteFit(_) | Order::DeleteDataset(_));
+        let keeps_refusals = self.has_format_19 && matches!(key, Key::Given(_)) && !is_deletion;
+        let subject = self.carry_out(caller, order).inspect_err(|error| {
+            if let Some(refusal) = Refusal::of(error).filter(|_| keeps_refusals) {
+                self.keys.remember(&caller.owner, &key, gist, keys::Subject::Refused(refusal));
+            }
+        })?;
+        self.keys.remember(&caller.owner, &key, gist, subject);
+        self.show(subject)
+    }
+
+    fn carry_out(&mut self, caller: &Caller, order: Order) -> Result<keys::Subject, Error> {
+        match order {
             Order::IssueToken { hash, grantee, forbid_inheritance } => {
                 require_operator(caller)?;
                 if forbid_inheritance && self.tokens.is_retired(&grantee.owner) {
@@ -278,9 +293,8 @@ impl State {
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
             Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),
             Order::NoteDismissal(_) => require_operator(caller).map(|()| keys::Subject::Nothing),
-        }?;
-        self.keys.remember(&caller.owner, &key, gist, subject);
-        self.show(subject)
+            Order::NoteRefusal(refusal) => Ok(keys::Subject::Refused(refusal)),
+        }
     }
 
     /// Refuses a token that is not in force.
@@ -327,6 +341,10 @@ impl State {
     /// The stamp of the latest command.
     pub fn now(&self) -> Stamp {
         self.now
+    }
+
+    pub fn has_unfinished_evaluations(&self) -> bool {
+        !self.active.is_empty()
     }
 
     /// Whether [`Command::KeepSpare`] has been applied.

@@ -17,6 +17,8 @@ use crate::{Error, Kind, Resource};
 
 /// One owner's unfinished uploads.
 const MOST_UNFINISHED: usize = 64;
+/// One owner's finished uploads that are remembered, so that a request which is repeated late gets its answer.
+const FINISHED_KEPT: usize = 1024;
 /// A part takes at least this much of the quota, which bounds the files in the record.
 const LEAST_CHARGE: u64 = 256 << 10;
 
@@ -91,12 +93,14 @@ impl State {
         file: Upload,
         part: Part,
     ) -> Result<Subject, Error> {
-        let (id, hash, upload) = (part.upload, file.hash, self.own_upload(caller, part.upload)?);
-        let known = *upload.parts.get(part.number).ok_or(Error::NotFound(Kind::Part))?;
-        let others = upload.parts.iter().flatten().map(|it| self.files[it].n).sum::<usize>();
+        let (id, hash) = (part.upload, file.hash);
+        let known = *self.own_parts(caller, id)?.get(part.number).ok_or(Error::NotFound(Kind::Part))?;
         if known.is_some_and(|known| known != hash) {
             return Err(Error::PartDiffers);
-        } else if upload.header.zip(part.header).is_some_and(|(first, own)| first != own) {
+        }
+        let Some(upload) = self.unfinished.get(&id) else { return Ok(Subject::Upload(id)) };
+        let others = upload.parts.iter().flatten().map(|it| self.files[it].n).sum::<usize>();
+        if upload.header.zip(part.header).is_some_and(|(first, own)| first != own) {
             return Err(Error::OtherHeader);
         } else if known.is_none() && others + file.n > upload.most_rows {
             return Err(Error::TooManyRows { limit: upload.most_rows });
@@ -154,6 +158,11 @@ impl State {
         self.provisional.remove(&dataset);
         self.end_upload(id);
         self.recharge_all(&caller.owner);
+        if self.has_format_19 {
+            let finished = self.finished.entry(upload.owner).or_default();
+            finished.push_front((id, dataset));
+            finished.truncate(FINISHED_KEPT);
+        }
         Ok(Subject::Dataset(dataset))
     }
 
@@ -261,6 +270,25 @@ impl State {
         self.unfinished.get(&id).filter(|it| it.owner == caller.owner).ok_or(Error::NotFound(Kind::Upload))
     }
 
+    /// The owner and the parts of an upload that is unfinished, or whose dataset is still there.
+    fn parts_of(&self, id: UploadId) -> Option<(&String, Vec<Option<Digest>>)> {
+        if let Some(Unfinished { owner, parts, .. }) = self.unfinished.get(&id) {
+            return Some((owner, parts.clone()));
+        }
+        let &(_, dataset) = self.finished.values().flatten().find(|(upload, _)| *upload == id)?;
+        let dataset = self.recorded(dataset).filter(|dataset| !dataset.deleted)?;
+        let parts = match &self.files.get(&dataset.hash)?.parts[..] {
+            [] => vec![Some(dataset.hash)],
+            parts => parts.iter().copied().map(Some).collect(),
+        };
+        Some((&dataset.owner, parts))
+    }
+
+    pub(super) fn own_parts(&self, caller: &Caller, id: UploadId) -> Result<Vec<Option<Digest>>, Error> {
+        let own = self.parts_of(id).filter(|(owner, _)| **owner == caller.owner);
+        own.map(|(_, parts)| parts).ok_or(Error::NotFound(Kind::Upload))
+    }
+
     /// Those that the caller may see.
     pub(super) fn show_uploads(&self, caller: &Caller) -> Vec<Progress> {
         let visible = self.unfinished.iter().filter(|(_, upload)| caller.may_see(&upload.owner));
@@ -268,8 +296,7 @@ impl State {
     }
 
     pub(super) fn show_upload(&self, id: UploadId) -> Result<Progress, Error> {
-        let Unfinished { owner, parts, .. } =
-            self.unfinished.get(&id).ok_or(Error::NotFound(Kind::Upload))?;
+        let (owner, parts) = self.parts_of(id).ok_or(Error::NotFound(Kind::Upload))?;
         let numbered = parts.iter().enumerate().filter_map(|(nth, hash)| Some((nth, &self.files[&(*hash)?])));
         let saved = BTreeMap::from_iter(numbered.filter(|(_, file)| self.is_saved(file)));
         Ok(Progress {

@@ -150,12 +150,11 @@ impl State {
                 Reply::Dataset(Dataset { parts, ..Dataset::default() })
             }
             Query::PartTargets(caller, id, part) => {
-                let targets = self.part_targets(*id, &self.own_upload(caller, *id)?.parts, *part);
+                let targets = self.part_targets(*id, &self.own_parts(caller, *id)?, *part);
                 Reply::Targets(targets.ok_or(Error::NotFound(Kind::Part))?, self.copies_required())
             }
             Query::Part(caller, id, part) => {
-                let hash =
-                    self.own_upload(caller, *id)?.parts.get(*part).ok_or(Error::NotFound(Kind::Part))?;
+                let hash = *self.own_parts(caller, *id)?.get(*part).ok_or(Error::NotFound(Kind::Part))?;
                 Reply::Datasets(hash.iter().map(|hash| self.show_file(hash)).collect())
             }
             Query::IsKept(hash) => Reply::Flag(self.files.get(hash).is_some_and(|file| file.needs_copies())),
@@ -278,6 +277,7 @@ impl State {
             Subject::Nothing => Reply::Done,
             Subject::AtWork => return Err(Error::WasAtWork),
             Subject::Missing(kind) => return Err(Error::NotFound(kind)),
+            Subject::Refused(refusal) => return Err(Error::WasRefused(refusal)),
             Subject::Fit(id) => Reply::Fit(self.show_fit(id)),
             Subject::Evaluation(place) => {
                 self.reference(place, false).unwrap_or_else(|| Reply::Evaluation(self.show_evaluation(place)))
