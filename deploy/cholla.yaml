@@ -1,8 +1,7 @@
 # A Cholla cluster on Kubernetes. This file has never been applied to a real one: tests/test_kubernetes.py runs its two
 # commands on one machine, with names and addresses that behave as described here.
 #
-# It needs an image `cholla` with the program on its PATH, a shell, and `STOPSIGNAL SIGINT`. With SIGTERM each pod would
-# hand its vote to the others, and a cluster that is scaled to nothing could end with two voters.
+# It needs an image `cholla` with the program on its PATH, a shell, and no STOPSIGNAL of its own.
 #
 #   kubectl apply -f cholla.yaml
 #   kubectl wait --for=condition=Ready pod/cholla-init
@@ -11,6 +10,10 @@
 #   kubectl delete pod cholla-init
 #
 # The nodes wait until that secret exists. Afterwards, remove the pod `cholla-init` from this file.
+#
+# A pod that is stopped gets SIGTERM, and has 20 s to hand over its work, its vote and its copies. So a new image upgrades
+# the nodes in turn. Scale down by one replica at a time, and keep its volume until `cholla status` says that the cluster can
+# lose a node again. To stop the whole cluster, scale to 0 in one step, and later back to the same number.
 #
 # The ledger knows a voter by its address, and a pod's changes at each start. So each node advertises a Service of its
 # own: add one for each further replica, and never delete the Service of a node that has not left.
@@ -46,7 +49,9 @@ spec:
             - --data=/data/cholla
             - --listen=$(POD_IP):7400
             - --advertise=$(POD_NAME)-node:7400
-            - --http=$(POD_IP):7401
+            # `kubectl port-forward` calls at the pod's loopback address.
+            - --http=0.0.0.0:7401
+            - --advertise-http=$(POD_IP):7401
             - --seeds=cholla-seeds:7400
             - --zone=$(MACHINE)
             - --secret-file=/keys/secret

@@ -6,7 +6,7 @@ from pathlib import Path
 
 def another_build(binary: str, log: Path, folder: Path) -> str:
     """Writes the copy into the folder. A build is known by its hash, which is in the log of a node that it has run."""
-    mark = re.findall(rb"build\S*?=\S*?([0-9a-f]{64})", log.read_bytes())[0][:8]
+    mark = re.findall(rb"build\S*?[=:]\S*?([0-9a-f]{64})", log.read_bytes())[0][:8]
     program, copy = Path(binary).read_bytes(), folder / "another-build"
     assert mark in program
     copy.write_bytes(program.replace(mark, b"upgraded"))

@@ -15,11 +15,13 @@ from pathlib import Path
 
 import pytest
 import yaml
-from cluster import BINARY, Cluster, history, wait_until
+from cluster import BINARY, Cluster, history, metric, wait_until
 from ports import free_ports
 from samples import POINT, sites
 
-MANIFEST = {it["kind"]: it for it in yaml.safe_load_all((Path(__file__).parents[1] / "deploy/cholla.yaml").read_text())}
+TEXT = (Path(__file__).parents[1] / "deploy/cholla.yaml").read_text()
+MANIFEST = {it["kind"]: it for it in yaml.safe_load_all(TEXT)}
+STOPSIGNAL = signal.SIGINT if "STOPSIGNAL SIGINT" in TEXT else signal.SIGTERM
 NODE = MANIFEST["StatefulSet"]["spec"]["template"]["spec"]["containers"][0]["command"]
 INIT = MANIFEST["Pod"]["spec"]["containers"][0]["args"]
 PODS = range(6)
@@ -77,6 +79,7 @@ class Pods(Cluster):
     def command_of(self, pod, words):
         here = {"$(POD_IP)": self.hosts.get(pod), "$(POD_NAME)": f"cholla-{pod}", "$(MACHINE)": f"machine-{pod}"}
         here |= {":7400": f":{self.port}", ":7401": f":{self.http_port}", "/data/": f"{self.directory}/{pod}/"}
+        here["0.0.0.0"] = self.hosts.get(pod)
         here |= dict.fromkeys(["/keys/", "/made/"], f"{self.directory}/")
         words = [re.sub("|".join(map(re.escape, here)), lambda it: here[it[0]], word) for word in words[1:]]
         names = f'mount --bind {self.directory}/hosts /etc/hosts && RESOLV_MULTI=on exec "$@"'
@@ -122,3 +125,23 @@ def test_one_command_line_outlives_every_address_and_every_seed(tmp_path):
         pods.run(5)
         assert history(pods, fit, 5) == saved
         assert pods.evaluate(fit, POINT, 5, nodes=3, tile=16)["state"] == "saved"
+
+
+def test_scaling_down_hands_over_and_scaling_to_nothing_keeps_the_cluster(tmp_path):
+    if subprocess.run(["unshare", "-m", "true"]).returncode:
+        pytest.skip("needs the right to make a mount namespace")
+    with Pods(tmp_path) as pods:
+        pods.run(0, 1, 2, 3, 4)
+        fits = [pods.new_fit(pods.upload(sites(100 + more))) for more in range(10)]
+        for pod in 4, 3:
+            assert pods.stop(pod, sent=STOPSIGNAL) == [0]
+            assert len(pods.request("GET", "/v1/status?usage=false")["nodes"]) == pod
+            shutil.rmtree(tmp_path / str(pod))
+        assert metric(pods, "cluster_lost_nodes_total") == 0
+        pods.stop(0, 1, 2, sent=STOPSIGNAL)
+        pods.run(0, 1, 2)
+        assert {pods.evaluate(fit, POINT)["state"] for fit in fits} == {"saved"}
+
+
+def test_a_pod_serves_on_loopback_too_and_announces_its_own_address():
+    assert {"--http=0.0.0.0:7401", "--advertise-http=$(POD_IP):7401"} <= set(NODE)
