@@ -425,3 +425,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
 - [A node of an earlier release joined after the upgrade](bug-earlier-release-returns.md)
+- [A part that was repeated after its upload had been finished was `not_found`](bug-part-after-finish.md)
+- [Upgrades broke what analysts had](bug-upgrades-break-sessions.md)
+- [The files in `deploy/` contradicted the manual](bug-deploy-files.md)

@@ -28,6 +28,7 @@ def parse_arguments():
     parser.add_argument("--minutes", type=float, help="draw faults, or those of --faults, for this long, and not each once")
     parser.add_argument("--grow", action="store_true", help="begin as one node, which the fault first_disk needs")
     parser.add_argument("--binary", default=default_binary())
+    parser.add_argument("--upgrade-from", help="an earlier release's program, which runs until rolling_upgrade")
     parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
     parser.add_argument("flags", nargs="*", help="after --: more flags for every node")
     options = parser.parse_args()
@@ -49,6 +50,8 @@ def main():
     faults = itertools.chain(["grow"] * options.grow, faults)
     print(f"seed {options.seed}, record in {folder}", flush=True)
     lab = Lab(options.binary, folder, wiring, options.flags, options.grow, options.zones, options.threads)
+    if options.upgrade_from:
+        lab.begin_with(options.upgrade_from)
     with lab, ThreadPoolExecutor(1) as pool:
         sites = {"analyst_sites": options.analyst_sites, "stored_sites": options.stored_sites}
         run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, **sites)

@@ -36,7 +36,7 @@ class Lab:
         for node in self.nodes:
             if self.network.is_private:
                 self.disks[node].mount()
-        self.keys = founding.found(self.binary, self.disks[0].data, self.addresses(self.seeds))
+        self.keys = founding.found(self.programs.get(0, self.binary), self.disks[0].data, self.addresses(self.seeds))
         self.token = self.keys["CHOLLA_TOKEN"]
         for node in self.founders:
             self.start(node)
@@ -64,6 +64,10 @@ class Lab:
         environment = os.environ | self.keys
         with self.log(node).open("a") as log:
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=stderr or log, env=environment)
+
+    def begin_with(self, earlier):
+        """Every node runs this release until its first upgrade."""
+        self.programs, self.other_build = dict.fromkeys(self.nodes, earlier), earlier
 
     def next_build(self):
         """The program that the first node does not run: its own, or a copy that takes itself for another build."""

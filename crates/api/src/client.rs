@@ -456,6 +456,12 @@ fn parse_url(server: &str) -> Result<Url, Error> {
 
 fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
     let foreign = |error: serde_json::Error| {
+        if status < 300 && error.is_data() && body.starts_with(b"{") {
+            return invalid(format!(
+                "this program cannot read the answer ({error}); if the cluster runs another release, use that \
+                 release's program, and otherwise check the server's URL"
+            ));
+        }
         // A proxy may be busy, or may have cut the answer short.
         let may_pass = matches!(status, 408 | 429 | 500..) || status < 300 && error.is_eof();
         let code = if may_pass { Code::Unavailable } else { Code::InvalidInput };
@@ -464,8 +470,16 @@ fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
     if (200..300).contains(&status) {
         serde_json::from_slice(body).map_err(foreign)
     } else {
-        Err(serde_json::from_slice::<api::Failure>(body).map_err(foreign)?.error)
+        Err(blame_the_release(serde_json::from_slice::<api::Failure>(body).map_err(foreign)?.error))
     }
+}
+
+/// This client sends only the fields of its own release. So a node that does not know one is earlier, and another may do.
+fn blame_the_release(error: Error) -> Error {
+    let unknown = error.message.split_once("unknown field `").and_then(|(_, rest)| rest.split_once("`, expected"));
+    let Some((field, _)) = unknown.filter(|_| error.code == Code::InvalidInput) else { return error };
+    let message = format!("a node runs an earlier release, which lacks `{field}`; try again when it has been upgraded");
+    Error::new(Code::Unavailable, message)
 }
 
 fn silent(server: &Url, silence: Duration) -> Error {

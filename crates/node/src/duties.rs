@@ -149,11 +149,25 @@ async fn start_afresh(node: &Node, run: &Run) {
         let most_seconds = std::future::ready(Ok(run.most_seconds));
         let ledger::Submission { attempt, demand, .. } =
             records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
-        Ok(ledger::Verdict::Again { attempt, demand })
+        let members = node.ledger.status(reader).await?.members;
+        let memories = Vec::from_iter(members.iter().map(|member| member.profile.memory));
+        Ok(ledger::Verdict::Again { attempt, demand: with_the_benefit_of_the_doubt(demand, &memories) })
     };
     if let Some(verdict) = persevere(node, run.run, price).await {
         hand_in(node, run.run, verdict);
     }
+}
+
+/// An earlier release has accepted this work. If ours forecasts a few percent more than the members' `memories` hold, it is
+/// tried in what there is. Like any run, it is stopped if it outgrows that.
+fn with_the_benefit_of_the_doubt(demand: ledger::Demand, memories: &[u64]) -> ledger::Demand {
+    let scaled = |percent: u64| ledger::Demand {
+        bytes: demand.bytes.saturating_mul(percent) / 100,
+        bytes_per_node: demand.bytes_per_node.saturating_mul(percent) / 100,
+        spared_alone: demand.spared_alone.saturating_mul(percent) / 100,
+        ..demand
+    };
+    (90..=100).rev().map(scaled).find(|it| ledger::could_hold(memories, it)).unwrap_or(demand)
 }
 
 fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {

@@ -7,6 +7,7 @@ from itertools import pairwise
 from os import PathLike
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pyarrow  # type: ignore[import-untyped]
 import pyarrow.csv  # type: ignore[import-untyped]
@@ -54,13 +55,23 @@ def as_csv(numbers: pd.DataFrame) -> Parts:
     return [partial(part, start, end) for start, end in pairwise(edges) if start < end or count == 1]
 
 
-def from_csv(csv: bytes) -> dict[str, Any]:
-    """The columns of a file of numbers that the cluster has written."""
-    kinds = dict.fromkeys(csv[: csv.index(b"\n")].decode().split(","), pyarrow.float64())
+def from_csv(csv: bytes, names: list[str] | None = None) -> dict[str, Any]:
+    """The columns of a file of numbers from the cluster. It needs their `names` if those may be quoted."""
+    kinds = dict.fromkeys(names or csv[: csv.index(b"\n")].decode().split(","), pyarrow.float64())
     # Its threads would not survive a fork.
     options = pyarrow.csv.ReadOptions(use_threads=False), None, pyarrow.csv.ConvertOptions(column_types=kinds)
     table = pyarrow.csv.read_csv(pyarrow.BufferReader(csv), *options)
     return {name: table[name].to_numpy() for name in kinds}
+
+
+def has_numbers(csv: bytes, numbers: pd.DataFrame) -> bool:
+    """Whether a dataset's content has just these columns, however it is spelled or cut into parts."""
+    header = csv[: csv.find(b"\n") + 1]
+    try:
+        columns = from_csv(csv.replace(b"\n" + header, b"\n"), list(numbers.columns))
+    except ValueError:
+        return False
+    return columns.keys() == set(numbers) and all(np.array_equal(columns[name], numbers[name]) for name in columns)
 
 
 def write_csv(table: pd.DataFrame, path: str | PathLike[str]) -> None:

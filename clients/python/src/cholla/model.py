@@ -20,6 +20,7 @@ from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
 from .effects import RESERVED, split
+from .files import has_numbers
 from .fit import Fit
 from .kriging import krige
 from .marks import IN_TIME, Marks
@@ -489,17 +490,32 @@ class Model:
         if json["state"] == "cancelled":
             raise errors.Cancelled(f"fit {fit} was cancelled")
         self._raise_if_failed(json)
-        found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
+        found = json["state"], json.get("covariance", "matern"), json.get("mean")
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
-        expected = "done", self._placement.dataset, self.covariance.name, self._mean.get("mean")
+        expected = "done", self.covariance.name, self._mean.get("mean")
         is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "transform"))
-        if found != expected or not is_centred_alike or not is_alike:
+        if found != expected or not is_centred_alike or not is_alike or not self._is_data(json["dataset"]):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
+        self._learn_of_effects()
         result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:
             warnings.warn(warning, errors.FitWarning, stacklevel=3)
         return result
+
+    def _is_data(self, dataset: str) -> bool:
+        """Whether a dataset has this model's numbers. Another version may have spelled them otherwise."""
+        if dataset == self._placement.dataset:
+            return True
+        listed = self.cluster.request("GET", f"/v1/datasets?from={dataset}&limit=1")["datasets"]
+        is_as_long = [(it["id"], it["n"]) for it in listed] == [(dataset, self.n)]
+        return is_as_long and has_numbers(self.cluster.download(dataset), self._data.table())
+
+    def _learn_of_effects(self) -> None:
+        """The cluster may give a fit effects, which the covariance does not describe if an earlier version saved it."""
+        if "with_effects" not in self._spec.covariance:
+            described = self.cluster.request("GET", f"/v1/covariances/{quote(self.covariance.name, safe='')}")
+            self._spec, self.covariance = replace(self._spec, covariance=described), Covariance(described)
 
     def predict(
         self,

@@ -1,0 +1,14 @@
+# Upgrades broke what analysts had
+
+Found by independent testing of the operator's tools and of the journal's suspicions, with real earlier releases. Our own tests upgraded to a copy of the same program, which could show none of this.
+`tests/old_sessions` now has what four releases wrote and answered. The cases are in `tests/bugs/clients`.
+
+| How it showed | Cause | Fix | Case |
+|---|---|---|---|
+| `model.wait(id)` refused a fit from before the upgrade | It compared datasets' ids, and ff42fc08 spelled the same numbers otherwise | If the ids differ and the lengths agree, it fetches the dataset and compares the numbers | `python_cannot_collect_a_fit_from_before_an_upgrade` |
+| A saved `spacetime` model could not be fitted again | Its description of the covariance knew no effects | It is described again when a fit is collected | `a_saved_spacetime_fit_of_the_last_release_cannot_be_fitted_again` |
+| `cholla backup` said that ff42fc08's answer was not Cholla's | Any answer that could not be read was blamed on the URL | JSON of another shape gets a message that names the field, and says to use that release's program | `todays_program_cannot_back_up_the_last_releases_cluster` |
+| Amid an upgrade from 3b9f3e80, `cholla predict` was `invalid_input` | An earlier node did not know a field | The shell takes that as `unavailable`, says why, and tries the next node | `the_new_shell_cannot_predict_amid_an_upgrade` |
+| Amid that upgrade, a repeated upload of doubles was a `conflict` | A dataset is the hash of its text, and 555d46dc changed the printer | None for 3b9f3e80: to go back would do the same to 555d46dc's uploads. The case holds every later release to that one's identities | `an_upgrade_in_turn_refuses_a_repeated_upload_of_doubles` |
+
+Cost: collecting a fit whose data was spelled otherwise downloads that data once.
