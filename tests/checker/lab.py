@@ -24,7 +24,7 @@ class Lab:
         """If `is_alone`, only the first node is started, as its own seed. Each of the `zones` is a run of neighbours."""
         self.flags, self.threads = flags, threads
         self.binary, self.folder, self.network = binary, Path(folder), network
-        self.programs, self.other_build = {}, None
+        self.programs, self.other_build, self.earlier = {}, None, None
         self.urls = [f"http://{address}" for address in network.http]
         self.nodes = list(range(len(self.urls)))
         self.zones = [f"rack-{node * zones // len(self.nodes)}" if zones else None for node in self.nodes]
@@ -67,7 +67,7 @@ class Lab:
 
     def begin_with(self, earlier):
         """Every node runs this release until its first upgrade."""
-        self.programs, self.other_build = dict.fromkeys(self.nodes, earlier), earlier
+        self.programs, self.other_build, self.earlier = dict.fromkeys(self.nodes, earlier), earlier, earlier
 
     def next_build(self):
         """The program that the first node does not run: its own, or a copy that takes itself for another build."""

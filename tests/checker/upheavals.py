@@ -136,6 +136,9 @@ class Upheavals:
             self.await_newcomers([node])
             note = f"node {node} in turn, status {status}"
             self.log.write(kind="leave", nodes=[node] if status else [], start=start, end=record.now(), note=note)
+            if program and self.lab.earlier:
+                # So that each mixture of the two releases does some work.
+                time.sleep(8)
 
     def former_voters(self):
         """A voter dies and the others retire. All stop, and those former voters are up first."""

@@ -16,7 +16,7 @@ ARCHIVES = {path.name.split(".")[0]: path for path in sorted(Path(__file__).pare
 
 def doubles(first):
     """Numbers of every size at which a printer may change its spelling."""
-    values = [sign * digits * float(f"1e{power}") for power in range(-25, 25) for digits in (5, 1 / 3) for sign in (1, -1)]
+    values = [sign * it * float(f"1e{power}") for power in range(-25, 25) for it in (5, 1 / 3) for sign in (1, -1)]
     rows = enumerate([*values, 0.0, -0.0, 5e-324], first)
     return b"x,y,value\n" + b"".join(struct.pack("<3d", row, row % 7, value) for row, value in rows)
 

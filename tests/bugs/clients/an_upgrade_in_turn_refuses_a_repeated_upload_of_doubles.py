@@ -1,6 +1,6 @@
 """An upload of doubles that is repeated on an upgraded node is a `conflict`, or a second dataset (P54, P57, N43).
 
-A node prints such rows as text, and the dataset is the hash of that. 3b9f3e80 spelled some numbers otherwise than 555d46dc.
+A node prints such rows as text, and the dataset is the hash of that. 3b9f3e80 spelled some numbers otherwise.
 A right program gives each upload the identity that 555d46dc gave it, under its key and under a new one.
 """
 

@@ -1,6 +1,7 @@
 """`cholla backup` and `cholla status` say of a cluster of ff42fc08 that its answer "is not Cholla's" (P52).
 
-A right program says that the cluster may have another release, and what to do. It reads the status of 555d46dc and later.
+A right program says that the cluster may have another release, and what to do.
+It reads the status of 555d46dc and later.
 """
 
 from cluster import cholla
