@@ -392,7 +392,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
-- [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [An upgrade fails unfinished work that only just fitted](bug-upgrade-at-the-limit.md)
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)

@@ -24,7 +24,7 @@ for release in ARCHIVES:
     with upgraded(release) as (cluster, folder, answers):
         if (found := collected(folder / "data.csv", cluster, answers["fit"])) != answers["fit"]["loglik"]:
             wrong[release] = found
-        other = pd.read_csv(folder / "data.csv", float_precision="round_trip")
+        other = pd.read_csv(folder / "data.csv", dtype=str).map(float)
         other.loc[399, "value"] = math.nextafter(other.loc[399, "value"], 0)
         for data in other, other[:399]:
             assert "not submitted for this model" in collected(data, cluster, answers["fit"])
