@@ -9,6 +9,9 @@ Found by independent testing of the fixes for files.
 (`ledger/src/leader/upgrades.rs`). Only members get work, votes and copies, so that covers them all. One that had joined already falls silent, and is evicted.
 The refusal is one that earlier releases can read, so the node itself says that it must be upgraded.
 
+Our first try kept out later builds too, as `test_rolling_upgrade` showed. It had copied its question from `Ledger::read_or`, which sent the command unencoded, so that every node said no.
+There, a query of format 18 that was slow could be given its default though the leader knew it, and a node could so be ready too soon. All three places now ask through `Context::can_read`.
+
 A number in the heartbeat would have been simpler, but an earlier leader refuses a heartbeat with a field that it does not know.
 
 **Test.** `hangs/a_node_of_an_earlier_release_joins_after_the_upgrade.py`. `CHOLLA_EARLIER` gives it a real release.

@@ -224,6 +224,16 @@ impl Context {
         (when.elapsed() < self.config.failure_timeout * 2).then_some(refusal)
     }
 
+    /// Whether a node's release can read this command.
+    pub async fn can_read(
+        &self,
+        node: SocketAddr,
+        command: &record::state::Command,
+        timeout: Duration,
+    ) -> Result<bool, transport::Error> {
+        self.call(node, Service::Proofs, &encode(command), timeout).await
+    }
+
     /// Whether a node's process answers at all, on the connection that heartbeats use.
     pub async fn ping(&self, node: SocketAddr) -> Result<(), transport::Error> {
         self.endpoint.call(node, Service::Beats as u8, Bytes::new(), self.config.beat()).await.map(drop)

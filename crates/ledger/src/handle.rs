@@ -406,7 +406,7 @@ impl Ledger {
         let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
         let leader_knows_the_format = || async {
             let leader = self.status(&nobody).await.ok()?.leader;
-            self.context.call(leader, Service::Proofs, &Command::KeepEveryFile, config.beat()).await.ok()
+            self.context.can_read(leader, &Command::KeepEveryFile, config.beat()).await.ok()
         };
         let in_vain = async {
             sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;

@@ -17,7 +17,7 @@ use record::state::Command;
 use super::Office;
 use crate::Error;
 use crate::context::Context;
-use crate::wire::{Service, decode, encode};
+use crate::wire::decode;
 
 /// Whether this node understands a command.
 pub async fn proofread(_: Arc<Context>, command: Bytes) -> Option<bool> {
@@ -66,7 +66,7 @@ impl Office {
         if let Some(&knows) = self.known_formats.lock().get(&question) {
             return Some(knows);
         }
-        let knows = self.context.call(peer.address, Service::Proofs, &command, config.beat()).await.ok()?;
+        let knows = self.context.can_read(peer.address, &command, config.beat()).await.ok()?;
         self.known_formats.lock().insert(question, knows);
         Some(knows)
     }
@@ -84,8 +84,7 @@ impl Office {
         if by_build.is_empty() {
             return true;
         }
-        let command = &encode(command);
-        let ask = |voter| Box::pin(context.call(voter, Service::Proofs, command, context.config.tick()));
+        let ask = |voter| Box::pin(context.can_read(voter, command, context.config.tick()));
         let answers = by_build.into_values().map(|voters| select_ok(voters.into_iter().map(ask)));
         join_all(answers).await.into_iter().flatten().all(|(understands, _)| understands)
     }
