@@ -412,7 +412,7 @@ impl Ledger {
         let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
         let leader_knows_the_format = || async {
             let leader = self.status(&nobody).await.ok()?.leader;
-            self.context.call(leader, Service::Proofs, &Command::KeepEveryFile, config.beat()).await.ok()
+            self.context.can_read(leader, &Command::KeepEveryFile, config.beat()).await.ok()
         };
         let in_vain = async {
             sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
@@ -694,6 +694,25 @@ impl Ledger {
     /// Notes it, unless it has been used for something else.
     pub async fn note_dismissal(&self, caller: &Caller, key: String, member: MemberId) -> Result<(), Error> {
         self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
+    }
+
+    /// Keeps any other try under this key from taking effect, unless one has. It does nothing amid an upgrade, since an
+    /// earlier leader would leave it unanswered.
+    pub async fn note_refusal(
+        &self,
+        caller: &Caller,
+        key: String,
+        refusal: record::Refusal,
+    ) -> Result<(), Error> {
+        let nobody = Caller { owner: String::new(), role: Role::Analyst };
+        let members = self.status(&nobody).await?.members;
+        if members.iter().any(|member| member.profile.build != self.config().profile.build) {
+            return Ok(());
+        }
+        match self.order(caller, Some(key), Order::NoteRefusal(refusal)).await {
+            Err(error) if error.is_outage() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Keeps deleted files on the disks for a backup that is about to copy the ledger.
