@@ -4,8 +4,8 @@ Found by independent testing of those fixes, before their release. The cases are
 
 | How it shows | Cause | State | Case |
 |---|---|---|---|
-| A recovery from an old log erases the last copy of a dataset that it forgot, if the same table was once deleted, or if the holder could not open its ledger at its first start | The old log has the file as deleted. Or a sweep that saw no unknown file counts as the one that sets them aside | the first is open; the second is mended, since such a sweep no longer counts | `a_recovery_still_erases_some_files_that_it_has_forgotten` |
-| A node that missed a deletion keeps that file among those set aside | The record forgets a deletion after a thousand more, and the file then looks like one that the recovery lost | open | `a_recovery_keeps_a_dataset_that_was_deleted_before_it` |
+| A recovery from an old log erases the last copy of a dataset that it forgot, if the same table was once deleted, or if the holder could not open its ledger at its first start | The old log has the file as deleted. Or a sweep that saw no unknown file counts as the one that sets them aside | mended: [copies have dates](bug-recovery-erases-files.md#what-that-left), and such a sweep no longer counts | `a_recovery_still_erases_some_files_that_it_has_forgotten` |
+| A node that missed a deletion keeps that file among those set aside | The record forgets a deletion after a thousand more, and the file then looks like one that the recovery lost | mended by those dates | `a_recovery_keeps_a_dataset_that_was_deleted_before_it` |
 | One wild value among rows that are set aside drags the shift down | It makes all rows of that noise count as sound (`optimizer/src/shift.rs`) | mended: it takes a third of them | `one_wild_value_among_rows_set_aside_drags_the_shift_down` |
 | A test's statistic is too large where the smoothness is below 0.05 | The bound gives way only for the fit's own climb | open | `a_test_stops_on_the_least_smoothness_that_a_fit_passes` |
 | So an interval of the nugget wrongly leaves out 0, in 12 of 29 noisy fields | The same | open | `an_interval_stops_on_the_least_smoothness_that_a_fit_passes` |
@@ -16,4 +16,5 @@ Found by independent testing of those fixes, before their release. The cases are
 | A finished map was thrown away when the record was nearly full | Its file counted as a new dataset | mended: a run's result is exempt | `a_nearly_full_record_throws_a_finished_map_away` |
 
 Leads without a case: faults of +1,000 often leave a screening unfinished, with a warning. A panel's fit can take 56 evaluations where it took one, so a small `--max-evaluations` may end it unconverged.
-`fixed=fit.parameters._asdict()` loses the nuggets' labels. Python drops the square in `h*w*h`. R's `update()` takes a constant's present value. Datasets leave 8 MiB free, where the ledger's reserve wants 16.
+`fixed=fit.parameters._asdict()` loses the nuggets' labels. Python drops the square in `h*w*h`. R's `update()` takes a constant's present value. 
+Datasets left 8 MiB free, where the ledger's reserve wants 16, so a node that they had filled could not become a voter. They now leave 32, or 5% of a disk under 640 MiB (`room.rs` has the test).

@@ -92,6 +92,30 @@ impl Lineage {
     pub fn recoveries(self) -> u32 {
         self.recoveries
     }
+
+    /// The place of this lineage's entry with that `index`.
+    pub fn position(self, index: u64) -> Position {
+        Position { recoveries: self.recoveries, kept: self.kept.map(|it| it.index), draw: self.draw, index }
+    }
+
+    /// Whether the log up to a `position` is sure to be a part of this history.
+    pub fn includes(self, position: Position) -> bool {
+        let kept = |back: usize| Some([self.kept].iter().chain(&self.kept_before).nth(back)?.as_ref()?.index);
+        match self.recoveries.checked_sub(position.recoveries).map(|missed| missed as usize) {
+            Some(0) => position == self.position(position.index),
+            Some(missed) => position.kept == kept(missed) && Some(position.index) <= kept(missed - 1),
+            None => false,
+        }
+    }
+}
+
+/// A place in one history of the cluster. A later one is greater.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    recoveries: u32,
+    kept: Option<u64>,
+    draw: u32,
+    index: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +162,26 @@ impl Directory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_history_includes_only_what_each_recovery_kept() {
+        let address = ([127, 0, 0, 1], 0).into();
+        let at = |index| Some(LogId::new(crate::raft::Vote::new(1, address).leader_id, index));
+        let first = Lineage::new(ClusterId(1));
+        let (second, rival) = (first.recovered(at(10)), first.recovered(at(7)));
+        let third = second.recovered(at(20));
+        assert!(
+            [first.position(10), second.position(20), third.position(99)]
+                .iter()
+                .all(|&it| third.includes(it))
+        );
+        assert!(
+            [first.position(11), second.position(21), rival.position(9)]
+                .iter()
+                .all(|&it| !third.includes(it))
+        );
+        assert!(!second.includes(rival.position(9)) && !second.includes(third.position(21)));
+    }
 
     #[test]
     fn no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked() {

@@ -18,6 +18,7 @@ use tokio_util::sync::DropGuard;
 use transport::{Endpoint, Peer};
 
 use crate::context::Context;
+use crate::directory::Position;
 use crate::presence::Presence;
 use crate::route::{Router, answer_call};
 use crate::wire::{self, Request, Service};
@@ -250,7 +251,12 @@ impl Ledger {
 
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
-        self.condemned_among(among, self.has_read_folder()).await
+        let (mut condemned, or_unknown) = (Vec::new(), self.has_read_folder());
+        for some in among.chunks(MOST_DIGESTS) {
+            let query = Query::Condemned { among: some.to_vec(), or_unknown };
+            condemned.extend(expect!(self.read(query).await, Condemned)?);
+        }
+        Ok(condemned)
     }
 
     /// Until it has, the folder may hold a longer log than a recovery kept, and that log's files.
@@ -263,23 +269,32 @@ impl Ledger {
         self.context.store.lock().is_some()
     }
 
-    /// The same, without the files of which the record knows nothing.
-    pub async fn known_as_deleted(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
-        self.condemned_among(among, false).await
-    }
-
     /// How often the cluster has been recovered.
     pub fn recoveries(&self) -> u32 {
         self.context.directory.borrow().lineage.map_or(0, |lineage| lineage.recoveries())
     }
 
-    async fn condemned_among(&self, among: &[Digest], or_unknown: bool) -> Result<Vec<Digest>, Error> {
-        let mut condemned = Vec::new();
-        for some in among.chunks(MOST_DIGESTS) {
-            let query = Query::Condemned { among: some.to_vec(), or_unknown };
-            condemned.extend(expect!(self.read(query).await, Condemned)?);
-        }
-        Ok(condemned)
+    /// A position at or after all that was committed when this was called.
+    pub async fn position(&self) -> Result<Position, Error> {
+        let lineage = || self.context.directory.borrow().lineage;
+        let (before, index) = (lineage(), expect!(self.read(Query::Index).await, Index)?);
+        Ok(before.filter(|_| before == lineage()).ok_or(Error::Unavailable)?.position(index))
+    }
+
+    /// A position at or after all that a leader has told this node.
+    pub fn last_position(&self) -> Option<Position> {
+        let directory = self.context.directory.borrow();
+        Some(directory.lineage?.position(directory.witnessed))
+    }
+
+    /// Whether every recovery is known to have kept the log up to this `position`.
+    pub fn remembers(&self, position: Position) -> bool {
+        self.context.directory.borrow().lineage.is_some_and(|lineage| lineage.includes(position))
+    }
+
+    /// The files that were being uploaded where a recovered log ended. They may have been acknowledged after that.
+    pub async fn cut_off_uploads(&self) -> Result<Vec<Digest>, Error> {
+        expect!(self.read(Query::CutOffUploads).await, Condemned)
     }
 
     /// Records a dataset. The same file from the same owner is the same dataset.

@@ -37,8 +37,10 @@ mod wire;
 
 pub use arrival::Arrival;
 pub use config::Config;
+pub use directory::Position;
 pub use disk::folder::{Folder, examine};
 pub use disk::founding::{Recovered, force_recovery, found, grow};
+pub use disk::reserve::LEAST as LEAST_RESERVE;
 pub use handle::{Ledger, Room};
 pub use identity::{ClusterId, Credential, Holding, Launch, Seeds};
 pub use leader::LONGEST_PAGE;

@@ -96,7 +96,7 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
         let file = Verified::open(&arriving, *hash).map_err(|error| {
             Error::new(Code::Unavailable, format!("dataset {id} arrived damaged ({error}); try again"))
         })?;
-        let saved = fs::remove_file(&arriving).and_then(|()| disk.save(&file));
+        let saved = fs::remove_file(&arriving).and_then(|()| disk.save(&file, None));
         saved.map_err(cannot(format!("write dataset {id}")))?;
     }
     Ok(inventory)
@@ -139,7 +139,7 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
                 .read(hash)
                 .ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
             added.extend(Some(*hash).filter(|hash| !to.has(hash)));
-            to.save(&file)?;
+            to.save(&file, None)?;
         }
         ledger::restore_backup(draft, id, &cluster.voters).map(|()| inventory)
     });

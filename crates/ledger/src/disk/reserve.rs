@@ -12,7 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::pulse::Pulse;
 
-const LEAST: u64 = 16 << 20;
+/// A node with less room than this does not become a voter.
+pub const LEAST: u64 = 16 << 20;
 /// redb grows a file by doubling it, but by no more than this. It may then write anywhere in the new half.
 const LONGEST_GROWTH: u64 = 4 << 30;
 /// The unit in which the system counts a file's blocks.

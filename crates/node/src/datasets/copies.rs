@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ledger::{Digest, DiskId};
+use ledger::{Digest, DiskId, Ledger};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use transport::{Endpoint, spawn_vital};
 
 use super::content::Draft;
+use super::dates;
 use super::files::{CHUNK_TIMEOUT, Files, Named};
 use super::spread::Sources;
 use super::typed::TypedForms;
@@ -91,20 +92,21 @@ pub async fn order(
 }
 
 /// Makes the copies that other nodes ask for.
-pub fn serve(endpoint: &Endpoint, files: Arc<Files>, forms: Arc<TypedForms>, disk: DiskId) {
-    let pushed = Arc::new(Pushed { files: files.clone(), drafts: Mutex::default(), disk });
+pub fn serve(endpoint: &Endpoint, files: Arc<Files>, forms: Arc<TypedForms>, ledger: Ledger) {
+    let pushed = Arc::new(Pushed { files: files.clone(), drafts: Mutex::default(), ledger: ledger.clone() });
     calls::answer(endpoint, move |piece: Push| pushed.clone().take(piece));
     calls::answer(endpoint, move |Keep { hash, size, typed, from }| {
-        let (files, forms) = (files.clone(), forms.clone());
+        let (files, forms, ledger) = (files.clone(), forms.clone(), ledger.clone());
         async move {
             let sources = Sources { others: vec![from], ..Sources::default() };
-            let Some(file) = files.obtain(hash, size, &sources).await else {
+            let (file, date) = tokio::join!(files.obtain(hash, size, &sources), dates::now(&ledger));
+            let Some(file) = file else {
                 files.doubt(hash);
                 return Err(NOT_FETCHED.into());
             };
             typed.into_iter().for_each(|typed| forms.copy(hash, typed, from));
             forms.grown.notify_one();
-            files.save(file).await.map(|()| disk).map_err(|error| error.to_string())
+            files.save(file, date).await.map(|()| ledger.disk()).map_err(|error| error.to_string())
         }
     });
 }
@@ -113,7 +115,7 @@ pub fn serve(endpoint: &Endpoint, files: Arc<Files>, forms: Arc<TypedForms>, dis
 struct Pushed {
     files: Arc<Files>,
     drafts: Mutex<HashMap<(SocketAddr, Digest), Unfinished>>,
-    disk: DiskId,
+    ledger: Ledger,
 }
 
 struct Unfinished {
@@ -142,6 +144,7 @@ impl Pushed {
         }
         let whole = Some(blocking(move || draft.finish()).await).filter(|whole| whole.hash == file.hash);
         let whole = self.files.adopt(whole.ok_or(NOT_FETCHED)?).await;
-        self.files.save(whole).await.map(|()| Some(self.disk)).map_err(|error| error.to_string())
+        let saved = self.files.save(whole, dates::now(&self.ledger).await).await;
+        saved.map(|()| Some(self.ledger.disk())).map_err(|error| error.to_string())
     }
 }

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledger::Digest;
+use ledger::{Digest, Position};
 use parking_lot::Mutex;
 
 use super::ailments::Ailments;
 use super::backing::UNFINISHED;
 use super::content::{Draft, Verified};
+use super::dates;
 use super::room::check_room;
 use crate::memory::Account;
 
@@ -146,20 +147,39 @@ impl Disk {
 
     /// Succeeds if the file is here, is sound, and would survive a loss of power.
     pub fn confirm(&self, hash: &Digest) -> io::Result<()> {
+        self.sync(&self.sound_copy(hash)?)
+    }
+
+    /// The same, for a copy that is to count from this [`date`](dates) on.
+    pub fn renew(&self, hash: &Digest, date: Option<Position>) -> io::Result<()> {
+        let file = self.sound_copy(hash)?;
+        dates::advance(&file, date)?;
+        self.sync(&file)
+    }
+
+    pub fn date_of(&self, hash: &Digest) -> Option<Position> {
+        dates::read(&File::open(self.path(hash)).ok()?)
+    }
+
+    fn sound_copy(&self, hash: &Digest) -> io::Result<File> {
         self.saves.lock().insert(*hash);
         let mut inspection = self.inspect(hash)?;
         while inspection.advance(STEP_BYTES)? {
             self.note_progress();
         }
-        // It may have been copied here, or renamed a moment ago, and not be synced yet.
-        inspection.file.sync_all()?;
+        Ok(inspection.file)
+    }
+
+    /// A file may have been copied here, or renamed a moment ago, and not be synced yet.
+    fn sync(&self, file: &File) -> io::Result<()> {
+        file.sync_all()?;
         self.sync_names()
     }
 
     /// Returns once the file would survive a loss of power. A damaged copy stays until a sound one is whole on
     /// the disk and takes its name.
-    pub fn save(&self, file: &Verified) -> io::Result<()> {
-        if self.confirm(&file.hash).is_ok() {
+    pub fn save(&self, file: &Verified, date: Option<Position>) -> io::Result<()> {
+        if self.renew(&file.hash, date).is_ok() {
             return Ok(());
         }
         fs::create_dir_all(&self.folder)?;
@@ -176,7 +196,8 @@ impl Disk {
             Ok(linked) => file.check().map(|()| linked),
             Err(_) => copy(),
         };
-        let written = made.and_then(|out| out.sync_all()).and_then(|()| fs::rename(&draft, &path));
+        let synced = made.and_then(|out| dates::advance(&out, date).and_then(|()| out.sync_all()));
+        let written = synced.and_then(|()| fs::rename(&draft, &path));
         // Renaming leaves both names if another save has just linked the same file.
         drop(fs::remove_file(&draft));
         written?;
@@ -240,9 +261,9 @@ mod tests {
     fn a_file_that_was_saved_during_a_sweep_is_spared() {
         let folder = tempfile::tempdir().unwrap();
         let (disk, file) = (Disk::open(folder.path().join("datasets")), Verified::of(b"file"));
-        disk.save(&file).unwrap();
+        disk.save(&file, None).unwrap();
         let inventory = disk.inventory();
-        disk.save(&file).unwrap();
+        disk.save(&file, None).unwrap();
         assert!(!disk.erase(&inventory) && disk.read(&file.hash).is_some());
         assert!(disk.erase(&disk.inventory()) && disk.read(&file.hash).is_none());
     }
@@ -253,10 +274,10 @@ mod tests {
         let disk = Disk::open(folder.path().join("datasets"));
         let bytes = b"x,y,value\n0,0,1\n";
         let file @ Verified { hash, .. } = &Verified::of(bytes);
-        disk.save(file).unwrap();
+        disk.save(file, None).unwrap();
         fs::write(disk.path(hash), b"x,y,value\n0,0,7\n").unwrap();
         assert!(disk.read(hash).is_none());
-        disk.save(file).unwrap();
+        disk.save(file, None).unwrap();
         assert_eq!(disk.read(hash).unwrap().content.chunk(0, CHUNK).unwrap(), bytes);
         assert_eq!(disk.chunk(hash, 10, CHUNK).unwrap(), &bytes[10..]);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ledger::Digest;
+use ledger::{Digest, Position};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -223,12 +223,12 @@ impl Files {
         Some(File { verified, _served: slot })
     }
 
-    /// Returns once the file is synced to this node's disk.
-    pub async fn save(&self, file: File) -> io::Result<()> {
+    /// Returns once the file is synced to this node's disk, with its [`date`](super::dates).
+    pub async fn save(&self, file: File, date: Option<Position>) -> io::Result<()> {
         let bell = self.saved.clone();
         // Rung by the thread that saves, because the caller gives up if the file is condemned meanwhile.
         let save = move |disk: &Disk| {
-            let saved = disk.save(&file.verified);
+            let saved = disk.save(&file.verified, date);
             bell.notify_one();
             saved
         };
@@ -254,6 +254,12 @@ impl Files {
     pub async fn confirm(&self, hash: Digest) -> io::Result<()> {
         let turn = self.turn_to_sync().await;
         blocking(move || turn.disk().confirm(&hash)).await
+    }
+
+    /// The same, for a copy that is to count from this [`date`](super::dates) on. A disk that takes no writes keeps the old one.
+    pub async fn renew(&self, hash: Digest, date: Option<Position>) -> io::Result<()> {
+        let turn = self.turn_to_sync().await;
+        blocking(move || turn.disk().renew(&hash, date).or_else(|_| turn.disk().confirm(&hash))).await
     }
 
     async fn turn_to_sync(&self) -> Turn {
@@ -416,11 +422,11 @@ mod tests {
         let hash = file.hash;
         let (_empty, empty) = node(&folder, "empty").await;
         let (damaged_files, damaged) = node(&folder, "damaged").await;
-        damaged_files.disk.save(&file).unwrap();
+        damaged_files.disk.save(&file, None).unwrap();
         let path = folder.path().join("damaged").join(blake3::Hash::from(hash).to_hex().as_str());
         std::fs::write(path, vec![0; bytes.len()]).unwrap();
         let (sound_files, sound) = node(&folder, "sound").await;
-        sound_files.disk.save(&Verified::of(&bytes)).unwrap();
+        sound_files.disk.save(&Verified::of(&bytes), None).unwrap();
 
         let (files, _) = node(&folder, "asker").await;
         let mut sources = Sources { others: vec![empty, damaged], ..Sources::default() };

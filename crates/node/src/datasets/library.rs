@@ -74,7 +74,7 @@ impl Datasets {
         let (files, doubted) =
             Files::start(endpoint.clone(), Disk::open(folder).leaving_room(), account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
-        super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.disk());
+        super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
         account.add_cache(&cache);
         Self {
@@ -186,10 +186,11 @@ impl Datasets {
             return Ok(lease);
         }
         let (cache, files, name) = (self.cache.clone(), self.files.clone(), allotment.owner.to_owned());
+        let date = self.ledger.last_position();
         let load = move || match cache.lease(&hash, &view) {
             Some(lease) => Ok(lease),
             None => {
-                let dataset = parse(&cache, &files, &rows)?;
+                let dataset = parse(&cache, &files, &rows, date)?;
                 Ok(cache.insert(&name, Origin::Parsed(rows), Some(view), Problem::new(dataset)))
             }
         };
@@ -217,11 +218,12 @@ impl Datasets {
     }
 }
 
-/// Copies the dataset from the cache, or else reads it. It blocks.
+/// Copies the dataset from the cache, or else reads it and keeps its files with this `date`. It blocks.
 pub(super) fn parse(
     cache: &Cache,
     files: &Arc<Files>,
     rows: &Arc<Rows>,
+    date: Option<ledger::Position>,
 ) -> Result<geometry::Dataset, api::Error> {
     let copy = cache.find(&rows.hash).map(|problem| problem.dataset().clone());
     if let Some(dataset) = copy.filter(Intact::is_intact) {
@@ -230,7 +232,7 @@ pub(super) fn parse(
     let dataset = geometry::Dataset::read(rows.clone()).map_err(|error| rows.blame(api::invalid(error)))?;
     // These copies only spare a later fetch, so nothing waits for them.
     for (files, file) in rows.texts().map(|file| (files.clone(), file.clone())) {
-        tokio::spawn(async move { files.save(file).await });
+        tokio::spawn(async move { files.save(file, date).await });
     }
     Ok(dataset)
 }

@@ -7,6 +7,7 @@ mod cache;
 mod chores;
 mod content;
 mod copies;
+mod dates;
 mod disk;
 mod files;
 mod library;

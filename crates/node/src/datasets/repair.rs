@@ -71,9 +71,12 @@ impl Datasets {
     }
 
     async fn check_or_copy(&self, dataset: &Dataset, refused: &Notify) -> Result<(), api::Error> {
-        let (hash, me) = (dataset.hash, self.endpoint.me());
-        let Err(error) = self.files.confirm(hash).await else { return Ok(()) };
-        if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
+        let (hash, me, date) = (dataset.hash, self.endpoint.me(), self.ledger.last_position());
+        let is_holder = dataset.sources.contains(&me);
+        let found =
+            if is_holder { self.files.confirm(hash).await } else { self.files.renew(hash, date).await };
+        let Err(error) = found else { return Ok(()) };
+        if is_holder && !dataset.unsound.contains(&me) {
             self.report_damage(hash, &error).await?;
         }
         let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
@@ -82,7 +85,7 @@ impl Datasets {
             file = self.files.obtain(hash, dataset.size, &sources) => file,
             () = self.follow_arrival(&hash) => None,
         };
-        let saved = self.files.save(file.ok_or_else(|| self.files.why_not_fetched(shortages))?).await;
+        let saved = self.files.save(file.ok_or_else(|| self.files.why_not_fetched(shortages))?, date).await;
         saved.inspect_err(|_| refused.notify_one()).map_err(|error| api::Error::new(Code::Unavailable, error))
     }
 
@@ -118,8 +121,9 @@ impl Datasets {
             && let Some(last) = page.last()
         {
             after = Some(last.hash);
+            let date = self.ledger.last_position();
             for file in &page {
-                if self.files.has(file.hash).await && self.files.confirm(file.hash).await.is_ok() {
+                if self.files.has(file.hash).await && self.files.renew(file.hash, date).await.is_ok() {
                     self.ledger.holds(file.hash, file.era).await?;
                 }
             }

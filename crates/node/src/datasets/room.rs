@@ -5,18 +5,30 @@ use std::path::Path;
 
 /// Datasets leave one part in this many of a disk free, so that the ledger can grow.
 const FREE_SHARE: u64 = 20;
-/// They need leave no more than this.
-const MOST_FREE: u64 = 8 << 20;
+/// They need leave no more than this: the least reserve of a voter, and as much for the ledger itself.
+const MOST_FREE: u64 = 2 * ledger::LEAST_RESERVE;
 
 /// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
 pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     // Some file systems do not tell their size.
     let Some(disk) = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0) else { return Ok(()) };
-    let kept_free = (disk.f_blocks.saturating_mul(disk.f_frsize) / FREE_SHARE).min(MOST_FREE);
+    let kept_free = kept_free(disk.f_blocks.saturating_mul(disk.f_frsize));
     if disk.f_bavail.saturating_mul(disk.f_frsize) < bytes + kept_free {
         let why =
             format!("the disk is full; datasets leave {} MiB for the ledger", kept_free.div_ceil(1 << 20));
         return Err(io::Error::new(io::ErrorKind::StorageFull, why));
     }
     Ok(())
+}
+
+fn kept_free(size: u64) -> u64 {
+    (size / FREE_SHARE).min(MOST_FREE)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_node_that_datasets_have_filled_can_still_become_a_voter() {
+        assert!(super::kept_free(1 << 30) > ledger::LEAST_RESERVE);
+    }
 }

@@ -1,6 +1,5 @@
 //! Erasing the files that the ledger does not name, such as those of deleted datasets.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,16 +53,21 @@ impl Datasets {
 
     /// The `held` files that may be erased, once those that a recovery has forgotten are [set aside](superseded).
     async fn erasable(&self, held: &[Digest]) -> Result<Vec<Digest>, ledger::Error> {
-        if !self.ledger.has_read_folder() {
-            return self.ledger.known_as_deleted(held).await;
-        }
+        let has_read_folder = self.ledger.has_read_folder();
         let condemned = self.ledger.condemned(held).await?;
         let (disk, recoveries) = (self.files.disk().clone(), self.ledger.recoveries());
         let due = blocking(move || superseded::is_due(disk.folder(), recoveries).then_some(disk));
         let Some(disk) = due.await else { return Ok(condemned) };
-        let deleted = self.ledger.known_as_deleted(&condemned).await?;
-        let known = HashSet::<&Digest>::from_iter(&deleted);
-        let forgotten = Vec::from_iter(condemned.iter().copied().filter(|hash| !known.contains(hash)));
+        let cut_off = if condemned.is_empty() { Vec::new() } else { self.ledger.cut_off_uploads().await? };
+        let (ledger, dated, unsorted) = (self.ledger.clone(), disk.clone(), condemned.clone());
+        let is_deleted = move |hash: &Digest| {
+            !cut_off.contains(hash) && dated.date_of(hash).is_some_and(|date| ledger.remembers(date))
+        };
+        let (deleted, forgotten): (Vec<_>, _) =
+            blocking(move || unsorted.into_iter().partition(is_deleted)).await;
+        if !has_read_folder {
+            return Ok(deleted);
+        }
         match blocking(move || superseded::set_aside(disk.folder(), &forgotten, recoveries)).await {
             Ok(()) => Ok(condemned),
             Err(error) => {

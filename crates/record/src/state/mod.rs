@@ -146,6 +146,9 @@ pub struct State {
     /// How far the ids of uploads are ahead of the log's index.
     #[serde(default, skip_serializing_if = "is_default")]
     uploads_skipped: u64,
+    /// See [`Query::CutOffUploads`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    cut_off_uploads: BTreeSet<Digest>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -295,6 +298,7 @@ impl State {
     /// because it may know of runs whose numbers are about to be given out again.
     pub fn restart_with(&mut self, voters: &[SocketAddr]) {
         self.pardon(true);
+        self.cut_off_uploads.extend(self.expected_uploads.keys());
         let members = Vec::from_iter(self.members().cloned());
         self.evict(&Vec::from_iter(members.iter().map(|member| member.peer.id)));
         self.forget_when_they_went(&members);

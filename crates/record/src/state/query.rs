@@ -104,6 +104,8 @@ pub enum Query {
         disk: DiskId,
         after: Option<Digest>,
     },
+    /// The files that were being uploaded where a recovered log ended, and have not been recorded since.
+    CutOffUploads,
 }
 
 impl Query {
@@ -126,6 +128,7 @@ impl State {
     pub fn answer(&self, query: &Query, leader: SocketAddr) -> Outcome {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
+            Query::CutOffUploads => Reply::Condemned(self.cut_off_uploads.iter().copied().collect()),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
                 Some(pages) => Reply::KeyPages(pages),
