@@ -31,7 +31,7 @@ pub fn run(options: Options) -> Result<(), Error> {
 fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(threads.min(2))
-        .max_blocking_threads(64 + 2 * threads)
+        .max_blocking_threads(88 + 2 * threads)
         // A sleeping thread keeps pages that others have freed.
         .thread_keep_alive(Duration::from_secs(1))
         .thread_name(name)

@@ -292,6 +292,11 @@ impl Ledger {
         self.context.directory.borrow().lineage.is_some_and(|lineage| lineage.includes(position))
     }
 
+    /// Whether a dataset exists only for loans, and goes with the last of them.
+    pub async fn is_lent(&self, id: DatasetId) -> Result<bool, Error> {
+        expect!(self.read(Query::IsLent(id)).await, Flag)
+    }
+
     /// The files that were being uploaded where a recovered log ended. They may have been acknowledged after that.
     pub async fn cut_off_uploads(&self) -> Result<Vec<Digest>, Error> {
         expect!(self.read(Query::CutOffUploads).await, Condemned)

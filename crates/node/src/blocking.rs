@@ -3,8 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Runs slow work off the threads that serve sockets.
+use super::watchdog::{Job, RUN};
+
+/// Runs slow work off the threads that serve sockets. That of a run is [watched](super::watchdog).
 pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if RUN.try_with(|_| ()).is_ok() { as_a_job(|_| work()).await } else { pooled(work).await }
+}
+
+async fn pooled<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(done) => done,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
@@ -14,21 +20,23 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
 }
 
 /// Runs work on a dataset. If the caller stops waiting, it ends at its next [checkpoint](geometry::checkpoint).
-///
-/// It gets a thread that ends with it. The allocator cannot return what others free of a thread's memory while that
-/// thread sleeps, as those of a pool do.
 pub(crate) async fn interruptible<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    as_a_job(|stop| geometry::interruptible(stop, work)).await.expect("it is stopped only when nobody waits")
+}
+
+/// Gives `work` a flag that is set if the caller stops waiting, and a thread that ends with it. The allocator cannot return
+/// what others free of a thread's memory while that thread sleeps, as those of a pool do.
+async fn as_a_job<T: Send + 'static>(work: impl FnOnce(Arc<AtomicBool>) -> T + Send + 'static) -> T {
     let guard = StopWhenDropped::default();
     let (stop, runtime) = (guard.flag(), tokio::runtime::Handle::current());
-    let on_its_own = move || {
-        let thread = move || {
-            let _within = runtime.enter();
-            geometry::interruptible(stop, work)
-        };
-        std::thread::spawn(thread).join()
+    let job = Job::new(RUN.try_with(|&run| run).ok(), guard.flag());
+    let thread = move || {
+        let _within = runtime.enter();
+        job.perform(|| work(stop))
     };
-    let ended = blocking(on_its_own).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    ended.expect("it is stopped only when nobody waits")
+    pooled(|| std::thread::spawn(thread).join())
+        .await
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Sets a flag for [`geometry::interruptible`] when it is dropped.

@@ -23,10 +23,12 @@ use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
-use super::{Node, blocking, driver, maps, records};
+use super::{Node, blocking, driver, maps, records, watchdog};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
+/// How long the leader has to take a sick node out of a gang.
+const EXCLUSION_PATIENCE: Duration = Duration::from_secs(8);
 const HEADWAY_PAUSE: Duration = Duration::from_secs(1);
 /// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
 const PARTS_FOR_A_LOSS: f64 = 2.0;
@@ -126,7 +128,7 @@ fn or_refuse<F: Future<Output = ()>>(
     work: F,
 ) -> impl Future<Output = ()> + use<F> {
     let node = node.clone();
-    AssertUnwindSafe(work).catch_unwind().map(move |ended| {
+    AssertUnwindSafe(watchdog::RUN.scope(run, work)).catch_unwind().map(move |ended| {
         if ended.is_err() {
             let why = likelihood::Refusal::Bug("a node's work on it panicked; see its log".into());
             refuse(&node, run, &api::Error::new(api::Code::Internal, why));
@@ -181,7 +183,6 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
         }
         Some(())
     };
-    start.await;
     let stop_if_dear = async {
         let Some(most) = run.most_seconds else { return };
         let limit = OVERRUN * most as f64 * node.machine.threads as f64;
@@ -201,8 +202,22 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
-    tokio::join!(stop_if_dear, stop_if_stuck, keep_reporting_headway(&node, run.run));
+    let work = async {
+        start.await;
+        tokio::join!(stop_if_dear, stop_if_stuck, keep_reporting_headway(&node, run.run));
+    };
+    tokio::join!(work, give_up_if_hung(&node, run.run));
     std::future::pending().await
+}
+
+/// Has a run go on without this node if its preparing or saving [hangs](watchdog) here. If it cannot, it starts again.
+async fn give_up_if_hung(node: &Arc<Node>, run: RunId) {
+    watchdog::hang_of(run).await;
+    tracing::error!(run, "this node's work on a run stands still, so others get it");
+    node.datasets.ailments().fall_sick();
+    sleep(EXCLUSION_PATIENCE).await;
+    let why = format!("its preparing or saving stood still on node {}", node.endpoint.me().address);
+    Box::pin(unstick(node.clone(), run, why)).await;
 }
 
 /// Tells the ledger whenever a run with repeated losses has come further. Work that kills its nodes never passes the tile that does so.
@@ -389,7 +404,7 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
         apart.predictors = node.anchors.store(&node.ledger, run, predictors).await;
     }
     if let Some(variances) = answer.variances.take() {
-        node.variances.store(&node.ledger, variances).await;
+        node.variances.store(&node.ledger, &run.dataset, variances).await;
     }
     if let Some(timeline) = answer.trace.take() {
         apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;

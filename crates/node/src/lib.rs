@@ -35,6 +35,7 @@ mod tile_maps;
 pub mod tls;
 mod traces;
 mod variances;
+mod watchdog;
 
 pub(crate) use blocking::{blocking, interruptible};
 pub use error::Error;

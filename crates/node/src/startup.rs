@@ -141,6 +141,7 @@ pub async fn start(
         variances: KeptVariances::start(
             endpoint.clone(),
             options.variances.clone().unwrap_or(options.data.join("variances")),
+            options.variances.is_some(),
         ),
         datasets,
         traces,
@@ -167,7 +168,7 @@ pub fn work(
     inquiries::answer(node);
     tile_maps::answer(node);
     crew::answer(node);
-    spawn_vital(node.datasets.clone().keep_sweeping());
+    spawn_vital(node.datasets.clone().keep_sweeping(node.variances.clone()));
     spawn_vital(node.datasets.clone().keep_scrubbing(node.dataset_patience / 2));
     spawn_vital(node.account.clone().keep_watch(node.ledger.clone()));
     spawn_vital(node.datasets.ailments().clone().keep_reporting(node.ledger.clone()));

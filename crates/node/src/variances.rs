@@ -1,6 +1,9 @@
 //! The [variances](likelihood::Variances) that maps keep for later ones. Losing them costs only time.
 //!
 //! Each has a file, under its name, on the few members that the name picks. Whoever reads it checks its name and its seal.
+//!
+//! A file begins with the hash of its dataset, and is erased with that. But a dataset on loan goes as soon as its map has been
+//! read, before the next one comes. Then the file begins with zeros, and stays until it has long been unused.
 
 use std::fs::{self, File};
 use std::io;
@@ -15,7 +18,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use ledger::{Caller, Ledger, Role};
+use ledger::{Caller, Dataset, Digest, Ledger, Role};
 use likelihood::{Name, Variances};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -29,6 +32,7 @@ use super::folder::make_private;
 const MOST_FILES: usize = 256;
 const MOST_BYTES: u64 = 256 << 20;
 const LONGEST_UNUSED: Duration = Duration::from_secs(8 * 24 * 3600);
+const NO_DATASET: Digest = [0; _];
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Both are about one chunk of a file. The answer is what was read, if the node could do as asked.
@@ -47,20 +51,24 @@ impl Question for Ask {
 pub struct KeptVariances {
     endpoint: Endpoint,
     folder: Arc<Path>,
+    /// Whether the folder is a user's cache, which outlasts the node and all its datasets.
+    is_cache: bool,
 }
 
 impl KeptVariances {
-    pub fn start(endpoint: Endpoint, folder: PathBuf) -> Self {
-        let kept = Self { endpoint, folder: folder.into() };
+    pub fn start(endpoint: Endpoint, folder: PathBuf, is_cache: bool) -> Self {
+        let kept = Self { endpoint, folder: folder.into(), is_cache };
         let own = kept.clone();
         calls::answer(&kept.endpoint, move |ask| own.clone().answer(ask));
         kept
     }
 
-    pub async fn store(&self, ledger: &Ledger, variances: Variances) {
+    pub async fn store(&self, ledger: &Ledger, dataset: &Dataset, variances: Variances) {
+        let outlasts = self.is_cache || timeout(TIMEOUT, ledger.is_lent(dataset.id)).await == Ok(Ok(true));
+        let head = Vec::from(if outlasts { NO_DATASET } else { dataset.hash });
         let name = variances.name();
         let file = Bytes::from(
-            blocking(move || postcard::to_stdvec(&variances).expect("they are plain data")).await,
+            blocking(move || postcard::to_extend(&variances, head).expect("they are plain data")).await,
         );
         let copy = async |to| {
             for offset in (0..file.len()).step_by(CHUNK) {
@@ -84,7 +92,7 @@ impl KeptVariances {
                 file.extend_from_slice(&chunk);
             }
             let is_sound = move |it: &Variances| it.name() == name && tile::Intact::is_intact(it);
-            blocking(move || postcard::from_bytes(&file).ok().filter(is_sound)).await
+            blocking(move || postcard::from_bytes(file.get(NO_DATASET.len()..)?).ok().filter(is_sound)).await
         };
         // All are asked at once, so that a silent one delays nothing if another has the file.
         let offer = |from| async move { Some((from, self.ask(from, Ask::Read { name, offset: 0 }).await?)) };
@@ -97,6 +105,27 @@ impl KeptVariances {
             }
         }
         None
+    }
+
+    /// The hashes of the datasets that the files here go with. Blocks.
+    pub fn datasets(&self) -> Vec<Digest> {
+        self.with_datasets().map(|(_, dataset)| dataset).collect()
+    }
+
+    /// Erases the files of these datasets, and those that have long been unused. Blocks.
+    pub fn forget(&self, datasets: &[Digest]) {
+        self.with_datasets()
+            .filter(|(_, it)| datasets.contains(it))
+            .for_each(|(path, _)| _ = fs::remove_file(path));
+        make_room(&self.folder);
+    }
+
+    fn with_datasets(&self) -> impl Iterator<Item = (PathBuf, Digest)> {
+        files_in(&self.folder).filter_map(|entry| {
+            let mut dataset = NO_DATASET;
+            File::open(entry.path()).ok()?.read_exact_at(&mut dataset, 0).ok()?;
+            (dataset != NO_DATASET).then(|| (entry.path(), dataset))
+        })
     }
 
     async fn ask(&self, to: SocketAddr, ask: Ask) -> Option<Bytes> {
@@ -141,27 +170,29 @@ fn on_disk(folder: &Path, ask: Ask) -> io::Result<Bytes> {
             let file = File::options().write(true).create(offset == 0).truncate(offset == 0).open(path(name));
             // A full disk has better uses than for a part of a file.
             file?.write_all_at(&bytes, offset).inspect_err(|_| _ = fs::remove_file(path(name)))?;
-            make_room(folder).map(|()| Bytes::new())
+            make_room(folder);
+            Ok(Bytes::new())
         }
     }
 }
 
-fn make_room(folder: &Path) -> io::Result<()> {
+fn files_in(folder: &Path) -> impl Iterator<Item = fs::DirEntry> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter(|entry| blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()).is_ok())
+}
+
+fn make_room(folder: &Path) {
     let of_entry = |entry: fs::DirEntry| {
-        blake3::Hash::from_hex(entry.file_name().to_str()?).ok()?;
         let metadata = entry.metadata().ok()?;
         Some((metadata.modified().ok()?.elapsed().unwrap_or_default(), metadata.len(), entry.path()))
     };
     let mut bytes = 0;
-    for (nth, (unused, size, path)) in
-        fs::read_dir(folder)?.flatten().filter_map(of_entry).sorted().enumerate()
-    {
+    for (nth, (unused, size, path)) in files_in(folder).filter_map(of_entry).sorted().enumerate() {
         bytes += size;
         if nth >= MOST_FILES || bytes > MOST_BYTES || unused > LONGEST_UNUSED {
             _ = fs::remove_file(path);
         }
     }
-    Ok(())
 }
 
 #[cfg(test)]

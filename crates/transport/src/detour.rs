@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::route::Route;
 use crate::shared::Shared;
 use crate::stream::Stream;
-use crate::{Error, Peer, handshake, relay};
+use crate::{Error, Peer, handshake, relay, trial};
 
 /// A search asks another relay this often, without giving up on the last few.
 const STAGGER: Duration = Duration::from_millis(500);
@@ -95,5 +95,5 @@ impl Searches {
 
 async fn dial(shared: &Shared, me: u64, to: Route, relay: SocketAddr) -> Result<Stream, Error> {
     let socket = relay::tunnel(shared, me, relay, to.address()).await?;
-    handshake::open_route(socket, &shared.secret, me, to).await
+    trial::pass(handshake::open_route(socket, &shared.secret, me, to).await?).await
 }

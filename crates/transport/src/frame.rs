@@ -29,6 +29,7 @@ const READ_BUFFER: usize = 8 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// From the dialler: asks for a sign of life. From the listener: is one, and counts the parcels that it has taken.
+    /// One with a body is a [trial](crate::trial), and is sent back.
     Beat,
     Parcel,
     Request,

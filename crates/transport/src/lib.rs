@@ -25,6 +25,7 @@ mod shared;
 mod stream;
 mod tap;
 mod tasks;
+mod trial;
 
 use std::net::SocketAddr;
 use std::sync::Arc;

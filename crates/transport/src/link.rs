@@ -20,7 +20,7 @@ use crate::pulse::{Due, Pulse, TICK};
 use crate::route::Route;
 use crate::shared::Shared;
 use crate::stream::{ReadHalf, Stream, WriteHalf};
-use crate::{Error, Receipt, handshake};
+use crate::{Error, Receipt, handshake, trial};
 
 const REDIAL: Duration = Duration::from_millis(100);
 /// After this much silence a second connection is tried beside the first.
@@ -274,6 +274,11 @@ impl Link {
         handshake::open_route(socket, &self.shared.secret, self.me, self.route).await
     }
 
+    /// For a path that has been silent.
+    async fn dial_again(&self) -> Result<Stream, Error> {
+        trial::pass(self.dial().await?).await
+    }
+
     fn is_silent_for(&self, time: Duration) -> bool {
         self.state.lock().pulse.silence() >= time
     }
@@ -293,7 +298,7 @@ impl Link {
     /// that is merely busy answers on the old connection before it finishes a new handshake.
     async fn replacement(&self) -> Path {
         let redial = async || loop {
-            if let Ok(stream) = self.dial().await {
+            if let Ok(stream) = self.dial_again().await {
                 return Path::direct(stream);
             }
             sleep(TICK).await;
@@ -327,7 +332,7 @@ impl Link {
             sleep(pause).await;
             pause = longest.min(pause * 2);
             if self.state.lock().pulse.is_in_use()
-                && let Ok(stream) = self.dial().await
+                && let Ok(stream) = self.dial_again().await
             {
                 return stream;
             }

@@ -97,7 +97,8 @@ impl Connection {
             let frame = reader.next().await?;
             self.shared.counters.lock().bytes_received += frame.size() as u64;
             match (frame.kind, self.lane) {
-                (Kind::Beat, _) => {}
+                (Kind::Beat, _) if frame.body.is_empty() => {}
+                (Kind::Beat, _) => drop(self.replies.send(frame).await),
                 (Kind::Request, Lane::Calls { service }) => self.answer(service, frame).await,
                 (Kind::Parcel, Lane::Parcels) => {
                     let handler = self.shared.parcels.read().clone();

@@ -4,6 +4,7 @@
 //! its quorum, while all the others look dead to it.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use futures_util::future::join_all;
@@ -32,22 +33,27 @@ impl Office {
         true
     }
 
-    /// Calls one member after another, and each time those that were uncallable.
-    pub(super) async fn keep_calling_members(&self) {
+    /// Calls one member after another, and each time those that were uncallable. The `predecessor` comes first, since it may
+    /// have made way for just that reason.
+    pub(super) async fn keep_calling_members(&self, predecessor: Option<SocketAddr>) {
+        for peer in self.other_members(|peer| Some(peer.address) == predecessor) {
+            self.call_member(peer, FAILED_ROUNDS / 2).await;
+        }
         for turn in 0_usize.. {
             sleep(self.context.config.beat()).await;
             let all = self.other_members(|_| true);
             let mut due = self.other_members(|peer| self.detector.lock().uncallable.contains(&peer.id));
             due.extend(all.iter().nth(turn % all.len().max(1)));
-            join_all(due.into_iter().map(|peer| self.call_member(peer))).await;
+            join_all(due.into_iter().map(|peer| self.call_member(peer, FAILED_ROUNDS))).await;
         }
     }
 
-    async fn call_member(&self, peer: Peer) {
+    async fn call_member(&self, peer: Peer, rounds: usize) {
         let context = &self.context;
-        for _ in 0..FAILED_ROUNDS {
+        for round in 0..rounds {
             let voters = context.directory.borrow().voters.clone();
-            if context.ping(peer.address).await.is_ok()
+            // Most answer before any other voter is troubled.
+            if round == 0 && context.ping(peer.address).await.is_ok()
                 || is_within_reach(context, peer.address, &voters).await
             {
                 self.detector.lock().uncallable.remove(&peer.id);

@@ -158,7 +158,7 @@ impl Office {
             () = self.watch_members() => {}
             () = self.inquire_after(predecessor.zip(last_beat)).then(|()| pending()) => {}
             () = self.keep_probing(predecessor) => {}
-            () = self.keep_calling_members() => {}
+            () = self.keep_calling_members(predecessor) => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
             () = self.keep_copies() => {}

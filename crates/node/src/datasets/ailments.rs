@@ -100,7 +100,8 @@ impl Ailments {
         outcome
     }
 
-    fn fall_sick(&self) {
+    /// Has the leader give this node's work to others for a while, if they can do it.
+    pub fn fall_sick(&self) {
         let mut state = self.0.state.lock();
         state.sick_until = state.now + SHUNNED;
     }

@@ -1,7 +1,7 @@
 //! The memory and the time that a chore, or the preparation of a run, may use.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use api::Code;
@@ -47,15 +47,19 @@ impl Allotment<'_> {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, api::Error> {
         let Self { owner, what, most_seconds, .. } = *self;
-        let meter = Meter::default();
+        let meter = Arc::new(OnceLock::<Meter>::new());
+        let used = || meter.get().map_or(Duration::ZERO, Meter::read);
         let (reservation, own, name) = (self.reservation.clone(), meter.clone(), what.to_owned());
-        let reserved = move || reservation.hold_to(&name, || own.count(work));
+        let reserved = move || {
+            own.get_or_init(|| Meter::current().expect("a job has a meter"));
+            reservation.hold_to(&name, work)
+        };
         let limit = most_seconds.and_then(|most| Duration::try_from_secs_f64(OVERRUN * most as f64).ok());
         let mut working = pin!(turns.take(owner, 1).await.hold_during(reserved));
         while limit.is_none_or(|limit| self.spent < limit) {
-            let (started, before) = (Instant::now(), meter.read());
+            let (started, before) = (Instant::now(), used());
             let lap = timeout(LAP, &mut working).await;
-            self.spent += started.elapsed().min(LAP).min(meter.read().saturating_sub(before));
+            self.spent += started.elapsed().min(LAP).min(used().saturating_sub(before));
             if let Ok(outcome) = lap {
                 return outcome;
             }

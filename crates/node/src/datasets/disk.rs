@@ -15,6 +15,7 @@ use super::ailments::Ailments;
 use super::backing::UNFINISHED;
 use super::content::{Draft, Verified};
 use super::dates;
+use super::names::Names;
 use super::room::check_room;
 use crate::memory::Account;
 
@@ -28,6 +29,7 @@ pub struct Disk {
     folder: PathBuf,
     /// The files whose saving has begun since the last inventory. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
+    names: Arc<Names>,
     progress: Arc<AtomicU64>,
     leaves_room: bool,
 }
@@ -60,6 +62,7 @@ impl Disk {
             ailments: Ailments::default(),
             folder,
             saves: Arc::default(),
+            names: Arc::default(),
             progress: Arc::default(),
             leaves_room: false,
         }
@@ -173,7 +176,7 @@ impl Disk {
     /// A file may have been copied here, or renamed a moment ago, and not be synced yet.
     fn sync(&self, file: &File) -> io::Result<()> {
         file.sync_all()?;
-        self.sync_names()
+        self.names.sync(&self.folder)
     }
 
     /// Returns once the file would survive a loss of power. A damaged copy stays until a sound one is whole on
@@ -201,13 +204,7 @@ impl Disk {
         // Renaming leaves both names if another save has just linked the same file.
         drop(fs::remove_file(&draft));
         written?;
-        self.sync_names()
-    }
-
-    /// A file's name must last too, and so must the folder's.
-    fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()?;
-        File::open(self.folder.join(".."))?.sync_all()
+        self.names.sync(&self.folder)
     }
 
     /// The files that are here. Only one sweep may be under way.

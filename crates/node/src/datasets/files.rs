@@ -39,7 +39,7 @@ const PARENT_PATIENCE: Duration = Duration::from_secs(20);
 /// Chunks that are on their way here, from nodes that have the whole file. Each takes a few megabytes meanwhile.
 const CHUNKS_AT_ONCE: usize = 4;
 /// Threads that save or confirm files. A disk that hangs keeps each for good, and runs need the others.
-const SYNCS_AT_ONCE: usize = 16;
+const SYNCS_AT_ONCE: usize = 40;
 const SYNC_PATIENCE: Duration = Duration::from_secs(60);
 /// Doubts beyond this many are dropped. The scrub finds those copies later.
 const MOST_DOUBTS: usize = 256;

@@ -12,6 +12,7 @@ mod disk;
 mod files;
 mod library;
 mod members;
+mod names;
 mod ordering;
 mod parts;
 mod repair;

@@ -61,7 +61,7 @@ impl Datasets {
 
     /// Becomes one of a file's holders, or makes sure that it still is one. Rings `refused` if the disk does not take it.
     async fn hold(&self, dataset: &Dataset, refused: &Notify) -> Result<(), api::Error> {
-        let turn = self.repairs.copying.acquire().await;
+        let turn = self.repairs.turn_to_copy(dataset.size).await;
         // Thousands may wait for their turn, so the large state of a copy is made only now.
         Box::pin(self.check_or_copy(dataset, refused)).await?;
         self.files.disk().note_progress();

@@ -5,8 +5,8 @@ use std::path::Path;
 
 /// Datasets leave one part in this many of a disk free, so that the ledger can grow.
 const FREE_SHARE: u64 = 20;
-/// They need leave no more than this: the least reserve of a voter, and as much for the ledger itself.
-const MOST_FREE: u64 = 2 * ledger::LEAST_RESERVE;
+/// They need leave no more than this: the least reserve of a voter, and a little for the ledger itself.
+const MOST_FREE: u64 = ledger::LEAST_RESERVE + (4 << 20);
 
 /// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
 pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {

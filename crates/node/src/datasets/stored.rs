@@ -22,6 +22,7 @@ use super::members::{Answer, Excerpt, Members};
 use super::view::View;
 use crate::blocking::StopWhenDropped;
 use crate::calls;
+use crate::watchdog::Job;
 
 /// A node's handle on one stored form of one dataset.
 pub struct Stored {
@@ -36,7 +37,7 @@ pub struct Stored {
 /// One run's use of a stored form.
 struct Use {
     stored: Arc<Stored>,
-    _run: Arc<RunId>,
+    run: Arc<RunId>,
     /// The records that other members are waiting for.
     making: Mutex<HashMap<Name, Making>>,
     stop: StopWhenDropped,
@@ -85,7 +86,7 @@ impl Uses {
 
     pub fn subscribe(&self, run: RunId, stored: Arc<Stored>) -> Subscription {
         let (making, stop) = Default::default();
-        let own = Arc::new(Use { _run: stored.members.join(run), stored, making, stop });
+        let own = Arc::new(Use { run: stored.members.join(run), stored, making, stop });
         self.0.send_modify(|uses| _ = uses.insert(run, own.clone()));
         Subscription { own, uses: self.clone() }
     }
@@ -125,9 +126,10 @@ impl Use {
         let threads = if wanted.home == Home::Everyone { stored.threads } else { 1 };
         let make =
             move || reading(|| geometry::with_threads(threads, || drop(KINDS.serve(&stored.store, &wanted))));
+        let job = Job::new(Some(*self.run), self.stop.flag());
         _ = std::thread::Builder::new().name("records".into()).spawn(move || {
             let _within = runtime.enter();
-            _ = done.send(geometry::interruptible(stop, make).unwrap_or(Ok(())));
+            _ = done.send(job.perform(|| geometry::interruptible(stop, make)).unwrap_or(Ok(())));
         });
         made.shared()
     }

@@ -8,26 +8,27 @@ use tokio::time::sleep;
 
 use super::{Datasets, superseded};
 use crate::blocking;
+use crate::variances::KeptVariances;
 
 const RETRY: Duration = Duration::from_millis(500);
 const ROUTINE: Duration = Duration::from_secs(600);
 
 impl Datasets {
     /// Lasts as long as the node.
-    pub async fn keep_sweeping(self: Arc<Self>) {
+    pub async fn keep_sweeping(self: Arc<Self>, variances: KeptVariances) {
         tokio::select! {
-            () = self.sweep_when_due() => {}
+            () = self.sweep_when_due(&variances) => {}
             () = self.forms.keep_trimming(&self.ledger) => {}
         }
     }
 
     /// Sweeps on joining and after each deletion, and otherwise every ten minutes. Once there has been a deletion it also
     /// sweeps after saving a file, which may have been condemned while it was on its way.
-    async fn sweep_when_due(&self) {
+    async fn sweep_when_due(&self, variances: &KeptVariances) {
         let mut assignments = self.ledger.assignments();
         loop {
             let seen = assignments.borrow_and_update().condemnations;
-            let pause = if self.sweep().await { ROUTINE } else { RETRY };
+            let pause = if self.sweep(variances.clone()).await { ROUTINE } else { RETRY };
             tokio::select! {
                 changed = assignments.wait_for(|now| now.condemnations != seen) => if changed.is_err() { return },
                 () = self.files.saved.notified(), if seen > 0 => {}
@@ -37,15 +38,17 @@ impl Datasets {
     }
 
     /// False if it should be tried again.
-    async fn sweep(&self) -> bool {
+    async fn sweep(&self, variances: KeptVariances) -> bool {
         let disk = self.files.disk().clone();
-        let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
+        let (mut held, disk, variances) =
+            blocking(move || ([disk.inventory(), variances.datasets()].concat(), disk, variances)).await;
         held.extend(self.cache.hashes().into_iter().chain(self.forms.hashes()));
         let Ok(condemned) = self.erasable(&held).await else { return false };
         let (cache, forms) = (self.cache.clone(), self.forms.clone());
         blocking(move || {
             cache.forget(&condemned);
             forms.forget(&condemned);
+            variances.forget(&condemned);
             disk.erase(&condemned)
         })
         .await

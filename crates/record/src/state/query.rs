@@ -106,6 +106,8 @@ pub enum Query {
     },
     /// The files that were being uploaded where a recovered log ended, and have not been recorded since.
     CutOffUploads,
+    /// Whether a dataset exists only for loans.
+    IsLent(DatasetId),
 }
 
 impl Query {
@@ -129,6 +131,7 @@ impl State {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::CutOffUploads => Reply::Condemned(self.cut_off_uploads.iter().copied().collect()),
+            Query::IsLent(id) => Reply::Flag(self.lent.contains_key(id)),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
                 Some(pages) => Reply::KeyPages(pages),

@@ -1,0 +1,117 @@
+//! Noticing that a node's part in preparing or saving a run stands still.
+//!
+//! Such work waits for other nodes only with timeouts, and for memory and turns only while other work has them. So it can
+//! hang only in a thread, be it on a disk, a page or a lock. Every thread for slow work is therefore a [`Job`], whose
+//! processor time shows whether it lives. One that is starved, or waits for the network, still uses a little.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use geometry::Meter;
+use ledger::RunId;
+use parking_lot::Mutex;
+
+/// Time is a count of these, so that a process that was paused does not blame its threads.
+const TICK: Duration = Duration::from_secs(1);
+/// A job hangs once it has stood still for this many.
+const HUNG: u32 = 25;
+
+static JOBS: Mutex<Vec<Weak<Job>>> = Mutex::new(Vec::new());
+static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+
+tokio::task_local! {
+    /// The run that a task works for.
+    pub static RUN: RunId;
+}
+
+/// Work on a thread of its own, and on any that it starts.
+pub struct Job {
+    id: u64,
+    run: Option<RunId>,
+    meter: Meter,
+    /// Set once nobody waits for it.
+    stop: Arc<AtomicBool>,
+}
+
+impl Job {
+    pub fn new(run: Option<RunId>, stop: Arc<AtomicBool>) -> Arc<Self> {
+        let job = Arc::new(Self { id: NEXT_ID.fetch_add(1, Relaxed), run, meter: Meter::default(), stop });
+        let mut jobs = JOBS.lock();
+        jobs.retain(|job| job.strong_count() > 0);
+        jobs.push(Arc::downgrade(&job));
+        job
+    }
+
+    /// Does its `work`, which must be all that this thread ever does.
+    pub fn perform<T>(self: Arc<Self>, work: impl FnOnce() -> T) -> T {
+        self.meter.clone().count(work)
+    }
+}
+
+/// The time since a job last ran.
+struct Standstill {
+    own: Duration,
+    /// The jobs that were under way then. It may wait for what one of those is making, so it does not hang while they run.
+    others: Vec<Meter>,
+    theirs: Duration,
+    ticks: u32,
+}
+
+/// By job.
+#[derive(Default)]
+struct Standstills(HashMap<u64, Standstill>);
+
+impl Standstills {
+    /// Lets time pass, and returns whether one of the `run`'s jobs hangs.
+    fn tick(&mut self, run: RunId, jobs: &[Arc<Job>]) -> bool {
+        let mut before = std::mem::take(&mut self.0);
+        for job in jobs.iter().filter(|job| job.run == Some(run) && !job.stop.load(Relaxed)) {
+            let own = job.meter.read();
+            let mut still = before.remove(&job.id).filter(|still| still.own == own).unwrap_or_else(|| {
+                let others = jobs.iter().map(|job| job.meter.clone()).collect();
+                Standstill { own, others, theirs: Duration::ZERO, ticks: 0 }
+            });
+            let theirs = still.others.iter().map(Meter::read).sum();
+            still.ticks =
+                if std::mem::replace(&mut still.theirs, theirs) == theirs { still.ticks + 1 } else { 0 };
+            self.0.insert(job.id, still);
+        }
+        self.0.values().any(|still| still.ticks >= HUNG)
+    }
+}
+
+/// Returns once one of the `run`'s jobs hangs.
+pub async fn hang_of(run: RunId) {
+    let mut standstills = Standstills::default();
+    loop {
+        tokio::time::sleep(TICK).await;
+        let jobs = Vec::from_iter(JOBS.lock().iter().filter_map(Weak::upgrade));
+        if standstills.tick(run, &jobs) {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_hangs_only_if_neither_it_nor_one_that_it_may_wait_for_runs() {
+        let jobs = [None, Some(1), None].map(|run| Job::new(run, Arc::default()));
+        let hangs_beside = |busy: usize| {
+            let mut standstills = Standstills::default();
+            standstills.tick(1, &jobs[..2]);
+            (0..2 * HUNG).any(|_| {
+                let job = jobs[busy].clone();
+                std::thread::spawn(|| job.perform(std::thread::yield_now)).join().unwrap();
+                standstills.tick(1, &jobs)
+            })
+        };
+        assert_eq!([0, 1, 2].map(hangs_beside), [false, false, true]);
+        jobs[1].stop.store(true, Relaxed);
+        assert!(!hangs_beside(2));
+    }
+}
