@@ -71,6 +71,16 @@ pub trait Program: Send + Sync + Sized + 'static {
         Room::Ample
     }
 
+    /// Is [`Cellar::put`](ptg::Cellar::put), for second copies that have no room in memory. The node waits meanwhile.
+    fn stow(&self, _: Tile<Self>, _: &Data<Self>) -> bool {
+        false
+    }
+
+    /// Is [`Cellar::get`](ptg::Cellar::get).
+    fn stowed(&self, _: Tile<Self>) -> Option<Data<Self>> {
+        None
+    }
+
     /// Is told what the run costs, in case it keeps count.
     fn observe(&self, _: Observation<Tile<Self>>) {}
 }

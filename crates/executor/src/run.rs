@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ptg::{Action, Engine, Limits, Note, Stall};
+use ptg::{Action, Cellar, Engine, Limits, Note, Stall};
 use transport::Peer;
 
 use crate::duty::Duty;
-use crate::program::{Observation, Program};
+use crate::program::{Data, Observation, Program, Tile};
 use crate::traffic::{Backlogs, Link, Load};
 use crate::wire::{self, Batch, Message};
 
@@ -51,6 +51,18 @@ pub(crate) struct Run<P: Program> {
     memory_seen: Instant,
 }
 
+struct CellarOf<P>(Arc<P>);
+
+impl<P: Program> Cellar<P::Kernel> for CellarOf<P> {
+    fn put(&self, tile: Tile<P>, data: &Data<P>) -> bool {
+        self.0.stow(tile, data)
+    }
+
+    fn get(&self, tile: Tile<P>) -> Option<Data<P>> {
+        self.0.stowed(tile)
+    }
+}
+
 impl<P: Program> Run<P> {
     /// The run has no gang until it has [caught up](Self::catch_up), and no receive budget until the board gives it one.
     pub fn new(program: P, me: usize, workers: usize) -> Self {
@@ -62,9 +74,11 @@ impl<P: Program> Run<P> {
             fan_out: FAN_OUT,
             borrowing_reach: program.borrowing_reach(),
         };
+        let (mut engine, program) = (Engine::new(program.graph(), me, limits), Arc::new(program));
+        engine.set_cellar(Box::new(CellarOf(program.clone())));
         Self {
-            engine: Engine::new(program.graph(), me, limits),
-            program: Arc::new(program),
+            engine,
+            program,
             receive_bytes: 0,
             gang: Arc::default(),
             places: HashMap::new(),

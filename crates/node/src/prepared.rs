@@ -8,7 +8,7 @@ use likelihood::graph::LikelihoodGraph;
 use likelihood::{Allowance, Evaluation};
 use tokio::sync::watch;
 
-use super::datasets::{Lease, Subscription};
+use super::datasets::{Draft, Lease, Subscription};
 use super::memory::Reservation;
 
 /// A run that is ready to start on this node.
@@ -22,6 +22,8 @@ pub struct Prepared {
     pub stopwatch: Arc<Stopwatch>,
     /// Set when the run is withdrawn.
     pub stop: Arc<AtomicBool>,
+    /// An empty file, for spares that have no room in memory.
+    pub spares: Box<Draft>,
     pub holdings: Holdings,
 }
 

@@ -95,6 +95,7 @@ async fn prepare_within(
     let holdings = Holdings { lease, _subscription: subscription, _reservation: reservation };
     let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.width);
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
+    let spares = Box::new(node.datasets.spare_draft());
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (before, is_traced) = (thread_time(), attempt.request().trace);
@@ -108,7 +109,17 @@ async fn prepare_within(
         }
         let graph = evaluation.graph();
         stopwatch.add(thread_time().saturating_sub(before));
-        Ok(Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings })
+        Ok(Prepared {
+            evaluation,
+            graph,
+            is_traced,
+            may_borrow,
+            allowance,
+            stopwatch,
+            stop,
+            spares,
+            holdings,
+        })
     };
     let unreadable = |error| api::Error::new(api::Code::Unavailable, error);
     let build =

@@ -11,7 +11,7 @@ mod protocol;
 pub mod sim;
 mod slice;
 
-pub use engine::{Engine, Limits, Room, Stall};
+pub use engine::{Cellar, Engine, Limits, Room, Stall};
 pub use graph::{Form, Graph, Inputs, Kernel, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint};
 pub use placement::{Grid, Handover, Home, Node, Ownership, USUAL_STRANDS};
 pub use protocol::{Action, Note, Order};

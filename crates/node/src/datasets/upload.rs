@@ -180,6 +180,11 @@ impl Datasets {
         self.files.draft()
     }
 
+    /// The same, for what it would rather do without than keep in memory.
+    pub fn spare_draft(&self) -> Draft {
+        self.files.disk().spare_draft()
+    }
+
     /// Checks a file as a dataset, in its `owner`'s turn. Also returns its typed form, if it gets one.
     pub async fn check(
         &self,

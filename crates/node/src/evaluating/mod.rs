@@ -1,5 +1,6 @@
 //! An attempt at a log-likelihood, as a program for the executor.
 
+mod cellar;
 mod meter;
 mod tile_map;
 mod trace;
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use ptg::{Engine, Form, Graph, Room};
 use tile::{Cast, Original, Precision};
 
+use self::cellar::Cellar;
 use self::meter::Meter;
 pub use self::tile_map::{Cell, TileMap};
 pub use self::trace::chrome_trace;
@@ -28,6 +30,7 @@ pub struct Evaluating {
     kernels: Kernels,
     may_borrow: bool,
     meter: Arc<Meter>,
+    cellar: Mutex<Cellar>,
     pub stopwatch: Arc<Stopwatch>,
     /// What was last shown.
     shown: Mutex<Option<Progress>>,
@@ -38,8 +41,17 @@ pub struct Evaluating {
 impl Evaluating {
     /// Quick, since all the slow work has been done.
     pub fn new(prepared: Prepared, place: Place) -> Result<Self, Box<Verdict>> {
-        let Prepared { evaluation, graph, is_traced, may_borrow, allowance, stopwatch, stop, holdings } =
-            prepared;
+        let Prepared {
+            evaluation,
+            graph,
+            is_traced,
+            may_borrow,
+            allowance,
+            stopwatch,
+            stop,
+            spares,
+            holdings,
+        } = prepared;
         let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
         if graph.nodes() > 1 && place.receive_budget < evaluation.least_receive_bytes() {
             return Err(evaluation.short_of_room(place.receive_budget).into());
@@ -53,6 +65,7 @@ impl Evaluating {
             kernels,
             may_borrow,
             meter,
+            cellar: Cellar::new(*spares).into(),
             stopwatch,
             shown: Mutex::default(),
             _holdings: holdings,
@@ -140,6 +153,17 @@ impl Program for Evaluating {
 
     fn room_for_spares(&self) -> Room {
         self.kernels.room_for_spares()
+    }
+
+    fn stow(&self, tile: Tile, held: &Held) -> bool {
+        let Held::Whole(original) = held else { return false };
+        let bytes = original.to_wire();
+        self.kernels.note_copied(held);
+        self.cellar.lock().put(tile, &bytes)
+    }
+
+    fn stowed(&self, tile: Tile) -> Option<Held> {
+        Self::decode(Form::Whole, &self.cellar.lock().get(tile)?).ok()
     }
 
     fn observe(&self, observation: Observation<Tile>) {

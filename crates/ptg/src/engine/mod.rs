@@ -28,8 +28,8 @@ use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::loans::Loans;
-pub use self::spares::Room;
 use self::spares::Spares;
+pub use self::spares::{Cellar, Room};
 use self::store::Store;
 use crate::protocol::{NoteOf, OrderOf};
 use crate::{
@@ -409,7 +409,7 @@ impl<K: Kernel> Engine<K> {
 
     /// Stores one of this node's own tiles, and tells those who wait for it.
     fn publish(&mut self, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
-        if self.is_read_only_here(tile) && !self.saves_for_heirs(tile) {
+        if self.is_read_only_here(tile) && !self.save_for_heirs(tile, &summary, data.as_ref()) {
             self.store.free_after(tile, self.graph.last_reader(tile));
         }
         let until = self.graph.news_waits_until(tile);

@@ -52,10 +52,11 @@ impl<K: Kernel> Engine<K> {
         while let Some(tile) = self.lanes[lane].next(self.limits.open_tiles) {
             if !self.expects_spare(tile) || self.chains.contains_key(&tile) {
                 self.open(tile, lane);
-            } else if self.lanes[lane].open == 0
-                && let Some((summary, data)) = self.spares.take(tile)
-            {
-                self.publish(tile, summary, data);
+            } else if self.lanes[lane].open == 0 && self.spares.has(tile) {
+                match self.spares.take(tile) {
+                    Some((summary, data)) => self.publish(tile, summary, data),
+                    None => self.open(tile, lane),
+                }
             } else {
                 self.lanes[lane].halted_at = Some(tile);
                 return;

@@ -5,7 +5,8 @@
 //! of the member before it. An heir fetches those, and makes only the rest.
 //!
 //! A tile has the same bits wherever it is made, so a spare is never out of date. And any tile can still be made again, so
-//! no message about a spare has to arrive, and a node may drop its spares at any time.
+//! no message about a spare has to arrive, and a node may drop its spares at any time. One that is short of memory first
+//! tries its [`Cellar`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,16 +25,29 @@ const PATIENCE: u32 = 12;
 pub enum Room {
     /// It takes in spares of other nodes' tiles.
     Ample,
-    /// It keeps those that it has, but fetches only the tiles that it has inherited.
+    /// It moves them to its cellar. Failing that it keeps those that it has, but fetches only the tiles that it has inherited.
     Tight,
-    /// It drops them all.
+    /// It drops all that its cellar does not take.
     Exhausted,
+}
+
+/// A place for spares that takes no memory, such as a disk. The engine waits for each call.
+pub trait Cellar<K: Kernel>: Send {
+    /// Returns whether it has taken the tile. If not, it is offered no more.
+    fn put(&self, tile: Tile<K>, data: &K::Data) -> bool;
+
+    /// Exactly what was put there, or else nothing.
+    fn get(&self, tile: Tile<K>) -> Option<K::Data>;
 }
 
 type Spare<K> = (Summary<K>, Option<<K as Kernel>::Data>);
 
 pub(super) struct Spares<K: Kernel> {
     held: FxHashMap<Tile<K>, Spare<K>>,
+    /// Those whose data is in the cellar. They include this node's own tiles that it frees early.
+    stowed: FxHashMap<Tile<K>, Summary<K>>,
+    cellar: Option<Box<dyn Cellar<K>>>,
+    has_room_in_cellar: bool,
     /// The tiles to fetch, by rank, each with a node that has it.
     wanted: BTreeMap<(u64, Tile<K>), Node>,
     /// Those of them that have been asked for, and whom.
@@ -46,14 +60,52 @@ pub(super) struct Spares<K: Kernel> {
 
 impl<K: Kernel> Default for Spares<K> {
     fn default() -> Self {
-        let (held, wanted, fetched, unheard) = Default::default();
-        Self { held, wanted, fetched, unheard, quiet_ticks: 0, room: Room::Ample }
+        let (held, stowed, cellar, has_room_in_cellar, wanted, fetched, unheard) = Default::default();
+        Self {
+            held,
+            stowed,
+            cellar,
+            has_room_in_cellar,
+            wanted,
+            fetched,
+            unheard,
+            quiet_ticks: 0,
+            room: Room::Ample,
+        }
     }
 }
 
 impl<K: Kernel> Spares<K> {
     pub fn take(&mut self, tile: Tile<K>) -> Option<Spare<K>> {
-        self.held.remove(&tile)
+        let spare = self.get(tile);
+        self.held.remove(&tile);
+        self.stowed.remove(&tile);
+        spare
+    }
+
+    pub fn has(&self, tile: Tile<K>) -> bool {
+        self.held.contains_key(&tile) || self.stowed.contains_key(&tile)
+    }
+
+    fn get(&self, tile: Tile<K>) -> Option<Spare<K>> {
+        let stowed = || Some((self.stowed.get(&tile)?.clone(), Some(self.cellar.as_ref()?.get(tile)?)));
+        self.held.get(&tile).cloned().or_else(stowed)
+    }
+
+    /// Puts a tile in the cellar if memory is short, and returns whether it did.
+    fn stow(&mut self, tile: Tile<K>, (summary, data): &Spare<K>) -> bool {
+        let cellar = self.cellar.as_ref().filter(|_| self.room != Room::Ample && self.has_room_in_cellar);
+        let Some((cellar, data)) = cellar.zip(data.as_ref()) else { return false };
+        self.has_room_in_cellar = cellar.put(tile, data);
+        self.stowed.extend(self.has_room_in_cellar.then(|| (tile, summary.clone())));
+        self.has_room_in_cellar
+    }
+
+    /// Keeps a spare wherever there is room.
+    fn keep(&mut self, tile: Tile<K>, spare: Spare<K>) {
+        if !self.stow(tile, &spare) && (self.room != Room::Exhausted || self.has_room_in_cellar) {
+            self.held.insert(tile, spare);
+        }
     }
 
     pub fn is_fetching(&self, tile: Tile<K>) -> bool {
@@ -75,23 +127,38 @@ impl<K: Kernel> Engine<K> {
 
     /// Says how much memory is left for those.
     pub fn set_room_for_spares(&mut self, room: Room) {
-        if std::mem::replace(&mut self.spares.room, room) != room && room == Room::Exhausted {
-            self.spares = Spares { room, ..Spares::default() };
+        if std::mem::replace(&mut self.spares.room, room) != room && room != Room::Ample {
+            for (tile, spare) in std::mem::take(&mut self.spares.held) {
+                self.spares.keep(tile, spare);
+            }
             self.advance();
         }
     }
 
-    /// Whether this node keeps a tile's data even after its last reader.
-    pub(super) fn saves_for_heirs(&self, tile: Tile<K>) -> bool {
-        self.keeps_spares() && self.spares.room == Room::Ample && self.graph.is_portable(tile)
+    /// Gives it a place for those that it has no memory for.
+    pub fn set_cellar(&mut self, cellar: Box<dyn Cellar<K>>) {
+        (self.spares.cellar, self.spares.has_room_in_cellar) = (Some(cellar), true);
+    }
+
+    /// Keeps one of this node's tiles beyond its last reader, if an heir could use it. Returns whether it must stay in memory.
+    pub(super) fn save_for_heirs(
+        &mut self,
+        tile: Tile<K>,
+        summary: &Summary<K>,
+        data: Option<&K::Data>,
+    ) -> bool {
+        self.keeps_spares()
+            && self.graph.is_portable(tile)
+            && !self.spares.stow(tile, &(summary.clone(), data.cloned()))
+            && self.spares.room == Room::Ample
     }
 
     /// Whether one of this node's tiles has a spare here, or may soon have.
     pub(super) fn expects_spare(&self, tile: Tile<K>) -> bool {
-        let Spares { held, wanted, unheard, .. } = &self.spares;
+        let Spares { wanted, unheard, .. } = &self.spares;
         let may_be_elsewhere = || self.graph.home(tile).node != self.me && self.graph.is_portable(tile);
         self.keeps_spares()
-            && (held.contains_key(&tile)
+            && (self.spares.has(tile)
                 || wanted.contains_key(&(self.graph.rank(tile), tile))
                 || !unheard.is_empty() && may_be_elsewhere())
     }
@@ -100,6 +167,7 @@ impl<K: Kernel> Engine<K> {
     pub(super) fn forgo_spare(&mut self, tile: Tile<K>) {
         if self.keeps_spares() {
             self.spares.held.remove(&tile);
+            self.spares.stowed.remove(&tile);
             self.spares.fetched.remove(&tile);
             self.spares.wanted.remove(&(self.graph.rank(tile), tile));
         }
@@ -128,7 +196,7 @@ impl<K: Kernel> Engine<K> {
         if version == self.ownership.version() {
             let own = self.catalog.finished().filter(|&tile| self.owner(tile) == self.me);
             let concerns = |owner: Node| owner == asker || self.ownership.after(owner) == asker;
-            let all = own.chain(self.spares.held.keys().copied());
+            let all = own.chain(self.spares.held.keys().chain(self.spares.stowed.keys()).copied());
             let tiles = all.filter(|&tile| self.graph.is_portable(tile) && concerns(self.owner(tile)));
             self.tell(asker, Note::Listed(version, tiles.collect()));
         }
@@ -150,8 +218,11 @@ impl<K: Kernel> Engine<K> {
 
     pub(super) fn want_spare(&mut self, holder: Node, tile: Tile<K>) {
         let is_begun = self.chains.contains_key(&tile) || self.catalog.get(tile).is_some();
-        let is_here = self.spares.held.contains_key(&tile) || is_begun && self.owner(tile) == self.me;
-        if self.keeps_spares() && !is_here && self.spares.room != Room::Exhausted {
+        let is_here = self.spares.has(tile) || is_begun && self.owner(tile) == self.me;
+        if self.keeps_spares()
+            && !is_here
+            && (self.spares.room != Room::Exhausted || self.spares.has_room_in_cellar)
+        {
             self.spares.wanted.insert((self.graph.rank(tile), tile), holder);
         }
     }
@@ -162,7 +233,10 @@ impl<K: Kernel> Engine<K> {
             && let Some((&(_, tile), &holder)) =
                 self.spares.wanted.iter().find(|((_, tile), _)| !self.spares.is_fetching(*tile))
         {
-            if self.spares.room == Room::Ample || self.owner(tile) == self.me {
+            if self.spares.room == Room::Ample
+                || self.spares.has_room_in_cellar
+                || self.owner(tile) == self.me
+            {
                 self.spares.fetched.insert(tile, holder);
                 self.tell(holder, Note::Fetch(tile));
             } else {
@@ -176,7 +250,7 @@ impl<K: Kernel> Engine<K> {
         let own = own.map(|summary| (summary.clone(), self.store.get(&(tile, Form::Whole)).cloned()));
         // Its data may have been freed.
         let own = own.filter(|(_, data)| data.is_some() || !self.is_read_only_here(tile));
-        match own.or_else(|| self.spares.held.get(&tile).cloned()) {
+        match own.or_else(|| self.spares.get(tile)) {
             Some((summary, Some(data))) => self.actions.push(Action::Offer(to, tile, summary, data)),
             without_data => self.tell(to, Note::Fetched(tile, without_data.map(|(summary, _)| summary))),
         }
@@ -187,8 +261,9 @@ impl<K: Kernel> Engine<K> {
         if self.spares.is_fetching(tile) {
             (self.quiet_ticks, self.spares.quiet_ticks) = (0, 0);
             self.forgo_spare(tile);
-            let spare = spare.filter(|(summary, _)| !self.graph.has_failed(summary));
-            self.spares.held.extend(spare.map(|spare| (tile, spare)));
+            if let Some(spare) = spare.filter(|(summary, _)| !self.graph.has_failed(summary)) {
+                self.spares.keep(tile, spare);
+            }
             self.advance();
         }
     }
