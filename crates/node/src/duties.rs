@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use executor::{Duty, Event};
@@ -202,19 +203,20 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
+    let is_preparing = AtomicBool::new(true);
     let work = async {
         start.await;
+        is_preparing.store(false, Relaxed);
         tokio::join!(stop_if_dear, stop_if_stuck, keep_reporting_headway(&node, run.run));
     };
-    tokio::join!(work, give_up_if_hung(&node, run.run));
+    tokio::join!(work, give_up_if_hung(&node, run.run, &is_preparing));
     std::future::pending().await
 }
 
-/// Has a run go on without this node if its preparing or saving [hangs](watchdog) here. If it cannot, it starts again.
-async fn give_up_if_hung(node: &Arc<Node>, run: RunId) {
-    watchdog::hang_of(run).await;
+/// If a run's preparing or saving [hangs](watchdog) here, the node is sick. A run that cannot go on without it starts again.
+async fn give_up_if_hung(node: &Arc<Node>, run: RunId, is_preparing: &AtomicBool) {
+    watchdog::hang_of(run, is_preparing).await;
     tracing::error!(run, "this node's work on a run stands still, so others get it");
-    node.datasets.ailments().fall_sick();
     sleep(EXCLUSION_PATIENCE).await;
     let why = format!("its preparing or saving stood still on node {}", node.endpoint.me().address);
     Box::pin(unstick(node.clone(), run, why)).await;

@@ -33,11 +33,14 @@ pub struct Job {
     meter: Meter,
     /// Set once nobody waits for it.
     stop: Arc<AtomicBool>,
+    /// What its meter read when it was found to hang.
+    hung_at: Mutex<Option<Duration>>,
 }
 
 impl Job {
     pub fn new(run: Option<RunId>, stop: Arc<AtomicBool>) -> Arc<Self> {
-        let job = Arc::new(Self { id: NEXT_ID.fetch_add(1, Relaxed), run, meter: Meter::default(), stop });
+        let (meter, hung_at) = Default::default();
+        let job = Arc::new(Self { id: NEXT_ID.fetch_add(1, Relaxed), run, meter, stop, hung_at });
         let mut jobs = JOBS.lock();
         jobs.retain(|job| job.strong_count() > 0);
         jobs.push(Arc::downgrade(&job));
@@ -47,6 +50,10 @@ impl Job {
     /// Does its `work`, which must be all that this thread ever does.
     pub fn perform<T>(self: Arc<Self>, work: impl FnOnce() -> T) -> T {
         self.meter.clone().count(work)
+    }
+
+    fn still_hangs(&self) -> bool {
+        self.hung_at.lock().is_some_and(|then| then == self.meter.read())
     }
 }
 
@@ -65,9 +72,13 @@ struct Standstills(HashMap<u64, Standstill>);
 
 impl Standstills {
     /// Lets time pass, and returns whether one of the `run`'s jobs hangs.
-    fn tick(&mut self, run: RunId, jobs: &[Arc<Job>]) -> bool {
+    ///
+    /// A job that hangs keeps its turn and its memory. So it counts for any run that `is_preparing` and has no job yet.
+    fn tick(&mut self, (run, is_preparing): (RunId, bool), jobs: &[Arc<Job>]) -> bool {
         let mut before = std::mem::take(&mut self.0);
-        for job in jobs.iter().filter(|job| job.run == Some(run) && !job.stop.load(Relaxed)) {
+        let is_own = |job: &Job| job.run == Some(run) && !job.stop.load(Relaxed);
+        let waits = is_preparing && !jobs.iter().any(|job| is_own(job));
+        for job in jobs.iter().filter(|job| is_own(job) || waits && job.still_hangs()) {
             let own = job.meter.read();
             let mut still = before.remove(&job.id).filter(|still| still.own == own).unwrap_or_else(|| {
                 let others = jobs.iter().map(|job| job.meter.clone()).collect();
@@ -76,6 +87,9 @@ impl Standstills {
             let theirs = still.others.iter().map(Meter::read).sum();
             still.ticks =
                 if std::mem::replace(&mut still.theirs, theirs) == theirs { still.ticks + 1 } else { 0 };
+            if still.ticks >= HUNG {
+                *job.hung_at.lock() = Some(own);
+            }
             self.0.insert(job.id, still);
         }
         self.0.values().any(|still| still.ticks >= HUNG)
@@ -83,15 +97,23 @@ impl Standstills {
 }
 
 /// Returns once one of the `run`'s jobs hangs.
-pub async fn hang_of(run: RunId) {
+pub async fn hang_of(run: RunId, is_preparing: &AtomicBool) {
     let mut standstills = Standstills::default();
     loop {
         tokio::time::sleep(TICK).await;
-        let jobs = Vec::from_iter(JOBS.lock().iter().filter_map(Weak::upgrade));
-        if standstills.tick(run, &jobs) {
+        if standstills.tick((run, is_preparing.load(Relaxed)), &jobs()) {
             return;
         }
     }
+}
+
+/// Whether a job that was found to hang has not moved since.
+pub fn has_hung_job() -> bool {
+    jobs().iter().any(|job| job.still_hangs())
+}
+
+fn jobs() -> Vec<Arc<Job>> {
+    JOBS.lock().iter().filter_map(Weak::upgrade).collect()
 }
 
 #[cfg(test)]
@@ -101,17 +123,17 @@ mod tests {
     #[test]
     fn a_job_hangs_only_if_neither_it_nor_one_that_it_may_wait_for_runs() {
         let jobs = [None, Some(1), None].map(|run| Job::new(run, Arc::default()));
-        let hangs_beside = |busy: usize| {
+        let hangs_beside = |busy: usize, run| {
             let mut standstills = Standstills::default();
-            standstills.tick(1, &jobs[..2]);
+            standstills.tick(run, &jobs[..2]);
             (0..2 * HUNG).any(|_| {
                 let job = jobs[busy].clone();
                 std::thread::spawn(|| job.perform(std::thread::yield_now)).join().unwrap();
-                standstills.tick(1, &jobs)
+                standstills.tick(run, &jobs)
             })
         };
-        assert_eq!([0, 1, 2].map(hangs_beside), [false, false, true]);
+        assert_eq!([0, 1, 2].map(|busy| hangs_beside(busy, (1, true))), [false, false, true]);
         jobs[1].stop.store(true, Relaxed);
-        assert!(!hangs_beside(2));
+        assert!(!hangs_beside(2, (1, false)) && hangs_beside(2, (7, true)));
     }
 }

@@ -1,7 +1,7 @@
 """One thread of one node stops while it prepares a run, as on a page that a dead disk never delivers.
 
-The node's heartbeats go on, and no call that it makes times out. The run must go on without it, or on a cluster of one
-start again. Here a debugger's call stops the thread.
+The node's heartbeats go on, and no call that it makes times out. The run must go on without it. On a cluster of one it
+starts again, and is refused if it needs what that thread holds. Here a debugger's call stops the thread.
 """
 
 import contextlib
@@ -48,13 +48,15 @@ def outcome(count):
         nodes.submit(fit, POINT, nodes=count)
         thread = stop_preparation(process, earlier)
         try:
-            for _ in range(12):
+            for _ in range(18):
                 harmed = nodes.request("GET", f"/v1/fits/{fit}/evaluations/0?wait=10")
         finally:
             ptrace(DETACH, thread, None, None)
+        if count == 1 and "stood still" in harmed.get("error", {}).get("message", ""):
+            return "right"
         calm = nodes.evaluate(nodes.new_fit(dataset), POINT)["loglik"]
         return "right" if abs(harmed.get("loglik", 0) / calm - 1) < 2e-8 else harmed["state"]
 
 
 seen = outcome(3), outcome(1)
-verdict(seen != ("right", "right"), f"after two minutes it is {seen[0]} on three nodes, and {seen[1]} on one")
+verdict(seen != ("right", "right"), f"after three minutes it is {seen[0]} on three nodes, and {seen[1]} on one")

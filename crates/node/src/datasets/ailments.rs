@@ -100,8 +100,7 @@ impl Ailments {
         outcome
     }
 
-    /// Has the leader give this node's work to others for a while, if they can do it.
-    pub fn fall_sick(&self) {
+    fn fall_sick(&self) {
         let mut state = self.0.state.lock();
         state.sick_until = state.now + SHUNNED;
     }
@@ -110,7 +109,7 @@ impl Ailments {
     pub async fn keep_reporting(self, ledger: Ledger) {
         loop {
             tokio::time::sleep(TICK).await;
-            ledger.report_sickness(self.tick());
+            ledger.report_sickness(self.tick() || crate::watchdog::has_hung_job());
         }
     }
 
