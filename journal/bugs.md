@@ -424,3 +424,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [A run that stands still while it prepares or saves holds up its gang](bug-run-stands-still.md)
+- [One link that drops full packets one way hangs evaluations](bug-one-way-mtu.md)
+- [A deleted dataset left its maps' variances on disk](bug-variances-outlast-their-dataset.md)
+- [A node with many files is slow to return](bug-slow-return.md)

@@ -3,8 +3,8 @@
 Evaluations stay `running` for as long as that lasts. The same link may drop everything, or full packets both ways, and
 they are saved within seconds. A cut link is no loss and all accepted work ends (P34, P37, N23), so these must be too.
 
-The echo of `ledger/src/echo.rs` passes with another voter, so nobody is sick. The far end's signs of life are short and
-still arrive, so the link seeks no detour, though they say that none of its bytes are being read.
+The echo of `ledger/src/echo.rs` passes with another voter, so nobody is sick. A handshake is short and still succeeds,
+so the link must not take a new connection for a cure.
 """
 
 import os

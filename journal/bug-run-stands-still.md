@@ -1,0 +1,24 @@
+# A run that stands still while it prepares or saves holds up its gang
+
+**How it showed.** The independent review of half-broken nodes asked for this, and the first fixes only bounded the known waits one by one. With one preparing thread stopped, an evaluation stayed `running` for good, while every heartbeat arrived.
+
+**Cause.** Only the executor looked for a lack of progress, and only short reads and writes of datasets were timed.
+
+**Fix.** Outside the executor a run waits for other nodes only with timeouts, so it can hang only in a thread. Every such thread is now a job whose processor time is read each second (`node/src/watchdog.rs`).
+One that has not run at all for 25 s hangs, unless a job that was under way when it stopped still runs: it may be waiting for what that one makes.
+The node is sick until the thread moves again, so the leader takes it out of its gangs. A run that cannot do without it starts again, and the third time is refused with the node's address.
+
+| Sign of life | Verdict |
+|---|---|
+| A deadline from the forecast | A crowded machine would be taken for a broken one |
+| Checkpoints in the code | A wait for the network, or a long sync, passes none |
+| The kernel's state of each thread | Only on Linux, and only for disks |
+| **Processor time** | Chosen. A starved or polling thread still uses some |
+
+Our first version watched only a run's own threads. On one node the third attempt then waited for ever, for a turn that the hung threads held. So a hung job now counts for every run that waits to prepare.
+
+It does not see a thread that spins, which the quota of `seconds` stops, or one of the executor's workers.
+
+**Test.** `hangs/a_preparation_that_stands_still_holds_up_its_gang`, and the unit test of `watchdog.rs`.
+
+Cost: each piece of a run's slow work starts a thread.
