@@ -17,4 +17,4 @@ Found by independent testing of those fixes, before their release. The cases are
 
 Leads without a case: faults of +1,000 often leave a screening unfinished, with a warning. A panel's fit can take 56 evaluations where it took one, so a small `--max-evaluations` may end it unconverged.
 `fixed=fit.parameters._asdict()` loses the nuggets' labels. Python drops the square in `h*w*h`. R's `update()` takes a constant's present value. 
-Datasets left 8 MiB free, where the ledger's reserve wants 16, so a node that they had filled could not become a voter. They now leave 20, or 5% of a disk under 400 MiB (`room.rs` has the test).
+Datasets left 8 MiB free, where the ledger's reserve wants 16, so a node that they had filled could not become a voter. They now also leave what the ledger lacks of that, within 5% of the disk (`room.rs` has the test).
