@@ -437,3 +437,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that was repeated after its upload had been finished was `not_found`](bug-part-after-finish.md)
 - [Upgrades broke what analysts had](bug-upgrades-break-sessions.md)
 - [The files in `deploy/` contradicted the manual](bug-deploy-files.md)
+- [A run that stands still while it prepares or saves holds up its gang](bug-run-stands-still.md)
+- [One link that drops full packets one way hangs evaluations](bug-one-way-mtu.md)
+- [A deleted dataset left its maps' variances on disk](bug-variances-outlast-their-dataset.md)
+- [A node with many files is slow to return](bug-slow-return.md)

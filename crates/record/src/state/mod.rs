@@ -151,6 +151,9 @@ pub struct State {
     /// Each owner's latest uploads in parts that have become datasets, newest first.
     #[serde(default, skip_serializing_if = "is_default")]
     finished: BTreeMap<String, VecDeque<(UploadId, DatasetId)>>,
+    /// See [`Query::CutOffUploads`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    cut_off_uploads: BTreeSet<Digest>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -312,6 +315,7 @@ impl State {
     /// because it may know of runs whose numbers are about to be given out again.
     pub fn restart_with(&mut self, voters: &[SocketAddr]) {
         self.pardon(true);
+        self.cut_off_uploads.extend(self.expected_uploads.keys());
         let members = Vec::from_iter(self.members().cloned());
         self.evict(&Vec::from_iter(members.iter().map(|member| member.peer.id)));
         self.forget_when_they_went(&members);
