@@ -32,7 +32,10 @@ uses_of_marks <- function(marks) {
 # The data, with numbers, moments or labels in the columns that are used.
 read_data <- function(data, uses, ...) {
   wanted <- wanted_of_data(uses)
-  read_columns(data, wanted, ..., finish = function(column, found, name) of_data(column, found, wanted[[name]]$uses))
+  read_columns(data, wanted, ..., finish = function(column, found, name) {
+    if ("operand" %in% wanted[[name]]$uses) refuse_several_offsets(column, name)
+    of_data(column, found, wanted[[name]]$uses)
+  })
 }
 
 wanted_of_data <- function(uses) {

@@ -36,3 +36,39 @@ on_clock_of <- function(zone, moments, found, name) {
   refuse_cell(moments, name, is_doubtful & !is.na(moments), reason)
   local
 }
+
+# R adds any number to a date as days, and to a moment as seconds. So outside I(), a sum of columns must show its units.
+refuse_other_units <- function(time, data, outside) {
+  if (!is.call(time) || is_call_to(time, "I")) return()
+  sides <- as.list(time)[-1]
+  lapply(Filter(is.call, sides), refuse_other_units, data, outside)
+  columns <- lapply(sides, function(side) intersect(all.vars(side), names(data)))
+  if (!deparse1(time[[1]]) %in% c("+", "-") || sum(lengths(unique(columns)) > 0) < 2) return()
+  if (!shows_units(sides, lapply(sides, eval, data, outside), is_call_to(time, "-"))) {
+    invalid("`time` takes a date and a time of day, and ", deparse1(time), " may mix units; put any arithmetic in I()")
+  }
+}
+
+# Whether one of two `sides` is converted to the unit of the other, if their `values` need that.
+shows_units <- function(sides, values, is_difference) {
+  are_bare <- vapply(values, is.numeric, NA)
+  factors <- vapply(sides[are_bare], stated_factor, 0)
+  if (all(are_bare)) return(is_difference || !all(factors %in% 1))
+  units <- if (inherits(values[!are_bare][[1]], "Date")) 1 / c(24, 48, 1440, 86400, 1 / 7) else c(60, 1800, 3600, 86400)
+  all(signif(factors, 12) %in% signif(units, 12))
+}
+
+# The number by which an expression multiplies the rest of itself: 1 / 24 for `(hour - 1) / 24`.
+stated_factor <- function(expression) {
+  if (is.numeric(expression)) return(expression)
+  if (!is.call(expression) || !deparse1(expression[[1]]) %in% c("(", "*", "/")) return(1)
+  do.call(deparse1(expression[[1]]), lapply(as.list(expression)[-1], stated_factor))
+}
+
+# A formula would take hours and days in UTC from moments that have no one clock.
+refuse_several_offsets <- function(column, name) {
+  if (identical(zone_of(column), SEVERAL_OFFSETS)) {
+    advice <- "give a frame whose times have their zone, or make the term a column of its own"
+    invalid("the times in `", name, "` have several offsets, so a formula cannot tell their time zone; ", advice)
+  }
+}

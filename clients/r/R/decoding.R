@@ -60,8 +60,8 @@ ascii_cells <- function(path, count) {
   }
   mark <- numbers[which(words %in% c("nodata_value", "null:"))[1] + 1]
   scale <- prod(numbers[which(words == "multiplier:") + 1])
-  # GDAL writes the mark in double precision and the cells in single, whose end is written with any number of digits.
-  replace(cells, which(cells == mark | cells == in_single(mark) | abs(cells) > 1e38 & abs(mark) > 1e38), NA) * scale
+  # GDAL rounds the cells to single precision, but not the mark. That precision's end is written with any digits.
+  replace(cells, which(cells == mark | abs(cells / mark - 1) <= 2^-23 | abs(cells) > 1e38 & abs(mark) > 1e38), NA) * scale
 }
 
 # The variables that CF's attributes call the longitudes and latitudes of the cells along some `axes`, if it has both.

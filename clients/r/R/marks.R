@@ -36,18 +36,11 @@ joined_labels <- function(expression) {
 # `time = ~ date + hour` lists two of the `columns`, as other marks do. Their sum would count the hours as days.
 with_clock <- function(marks, columns) {
   time <- marks[["time"]][[2]]
-  parts <- all.vars(time)
-  has_units <- any(c("*", "/", "as.difftime") %in% all.names(time))
-  if (has_units || columns_added(time, columns) < 2 || length(parts) < 2) return(marks)
-  if (!all(vapply(as.list(time), is.name, NA))) invalid("`time` takes a date and a time of day; put any arithmetic in I()")
-  marks$time <- stats::reformulate(sprintf("`%s,%s`", parts[1], parts[2]), env = baseenv())
+  parts <- intersect(as.character(as.list(time)[-1]), columns)
+  if (is_call_to(time, "+") && length(parts) == 2) {
+    marks$time <- stats::reformulate(sprintf("`%s,%s`", parts[1], parts[2]), env = baseenv())
+  }
   marks
-}
-
-# How many parts of a sum come from the `columns`.
-columns_added <- function(expression, columns) {
-  if (!is_call_to(expression, "+") && !is_call_to(expression, "(")) return(any(all.vars(expression) %in% columns))
-  sum(vapply(as.list(expression)[-1], columns_added, 0, columns))
 }
 
 # One label from several columns. Numbers keep all their digits, and moments are in UTC, whose clock never goes back.
@@ -66,6 +59,7 @@ read_marks <- function(marks, data, dated = NULL, zone = NULL) {
   read <- function(mark, role) {
     column <- eval(mark[[2]], data, environment(mark))
     if (is.function(column) || length(column) != nrow(data)) invalid("`", role, "` needs a value for each row, from ", deparse1(mark))
+    if (role == "time" && is.null(dated)) refuse_other_units(mark[[2]], data, environment(mark))
     if (role == "time") as_times(column, deparse1(mark[[2]]), dated, zone) else column
   }
   Map(read, marks, names(marks))

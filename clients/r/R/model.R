@@ -24,9 +24,9 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   uses <- uses_of(located$data)
   check_layers(source, names(uses))
   refuse_unused_dimensions(source, c(names(uses), all.vars(located$coords)))
-  if (source$is_file) located$data <- with_dates_as_labels(located$data, uses)
+  located$data <- with_dates_as_labels(located$data, uses, source$is_file, fitted[["learnt"]])
   located$data <- with_spelt_integers(read_data(located$data, uses), located$data, formula)
-  sites <- located$sites
+  sites <- screened(located$sites, located$geographic, located$data[intersect(all.vars(formula[[2]]), names(located$data))])
   stacked <- if (has_pollutants(formula)) stack_pollutants(formula, located$data, marks)
   if (length(stacked)) {
     formula <- stacked$formula
@@ -238,7 +238,6 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
   added <- Filter(is_coordinate, intersect(colnames(sites), names(data)))
   geographic <- ask_sites(NULL, geographic, names = colnames(sites))$geographic
   if (geographic && origin == "geometry" && !is.null(degrees_beside(source))) refuse_counts(source)
-  sites <- screened(sites, geographic)
   if (geographic && is.null(crs)) crs <- "EPSG:4326"
   list(data = data, sites = sites, coords = coords, geographic = geographic, crs = crs, added = added, origin = origin, metres = if (is.null(crs)) metres,
        is_east_first = is_east_first)
@@ -311,11 +310,15 @@ site_matrix <- function(coords, data, of_new_sites = TRUE) {
 }
 
 # The data's sites, unless they are off the globe or some are at 0,0 for want of a place. Those may be declared gaps.
-screened <- function(sites, geographic) {
-  names <- make.unique(colnames(sites))
-  columns <- stats::setNames(as.data.frame(unname(sites)), names)
-  uses <- stats::setNames(rep("coordinate", ncol(sites)), names)
-  replace(sites, is.na(read_data(columns, uses, sites = list(names = I(as_utf8(names)), geographic = geographic))), NA)
+# The `values` help to tell a row of totals.
+screened <- function(sites, geographic, values) {
+  values <- Filter(function(it) is.numeric(it) && is.null(dim(it)), values)
+  names <- make.unique(c(colnames(sites), names(values)))
+  axes <- seq_len(ncol(sites))
+  columns <- list2DF(stats::setNames(c(as.data.frame(unname(sites)), lapply(values, as.double)), names))
+  uses <- stats::setNames(rep(c("coordinate", "operand"), c(ncol(sites), length(values))), names)
+  read <- read_data(columns, uses, sites = list(names = I(as_utf8(names[axes])), geographic = geographic))
+  replace(sites, is.na(read[axes]), NA)
 }
 
 # R's own refuses a factor with one level, which a fit's later rows may have. So it gets a second, whose columns are dropped.

@@ -84,14 +84,17 @@ respelt <- function(data, expected) {
   data
 }
 
-# A file's dates are labels where they are a term by themselves, as in a CSV file.
-with_dates_as_labels <- function(data, uses) {
+# A file's dates are labels where they are a term by themselves, as in a CSV file. A frame's would be a trend to lm().
+# Later rows for a fit follow what that has `learnt`.
+with_dates_as_labels <- function(data, uses, is_file, learnt) {
   for (name in intersect(names(uses)[uses == "term"], names(data))) {
-    if (!inherits(data[[name]], c("Date", "POSIXt"))) next
-    if ("operand" %in% uses[names(uses) == name]) {
-      invalid("the dates `", name, "` are computed with, and are a term too; write that term as factor(", name, ") or as.numeric(", name, ")")
+    if (!inherits(data[[name]], c("Date", "POSIXt")) || inherits(learnt[[name]], c("Date", "POSIXt"))) next
+    if (!is_file && is.null(learnt[[name]]) || "operand" %in% uses[names(uses) == name]) {
+      invalid("the dates `", name, "` may be levels or a trend; write that term as factor(", name, ") or as.numeric(", name, ")")
     }
-    data[[name]] <- as.character(data[[name]])
+    labels <- as.character(data[[name]])
+    # A clock shows an hour twice when summer time ends.
+    data[[name]] <- if (identical(duplicated(labels), duplicated(data[[name]]))) labels else with_offsets(data[[name]])
   }
   data
 }

@@ -10,7 +10,19 @@ files_named_by <- function(path) {
     visit(walk, if (identical(parts[1], "")) "/" else ".", parts[nzchar(parts)])
   }
   if (!length(paths)) invalid("there is no file ", path)
-  by_bytes(paths)
+  without_hard_links(by_bytes(paths))
+}
+
+# R does not tell a file's inode, so the system is asked about files that are alike in all else.
+without_hard_links <- function(paths) {
+  if (.Platform$OS.type != "unix") return(paths)
+  marks <- do.call(paste, lapply(file.info(paths, extra_cols = FALSE)[c("size", "mtime", "ctime")], as.double))
+  alike <- marks %in% marks[duplicated(marks)]
+  marks[alike] <- paste(marks[alike], tools::md5sum(paths[alike]))
+  inode <- function(path) sub("^ *([0-9]+) .*", "\\1", system2("ls", c("-iLq --", shQuote(path)), stdout = TRUE))
+  alike <- marks %in% marks[duplicated(marks)]
+  marks[alike] <- paste(marks[alike], vapply(paths[alike], inode, ""))
+  paths[!duplicated(marks)]
 }
 
 by_bytes <- function(paths) {

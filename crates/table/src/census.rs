@@ -69,6 +69,8 @@ pub struct Census<'a> {
     spells: (bool, bool),
     /// The different cells, each with its first row.
     pub spellings: IndexMap<Box<str>, Spot>,
+    /// The places among those of the numbers that the file stores as such, for [`Use::Evident`].
+    pub stored: Vec<usize>,
     /// Whether there were too many to note, for [`Use::Evident`].
     pub has_overflowed: bool,
     may_overflow: bool,
@@ -83,6 +85,8 @@ pub struct Census<'a> {
     /// The first number that the marks read differently, and how many they do.
     pub ambiguous: Option<Sighting>,
     pub ambiguities: usize,
+    /// By decimal mark, the first of those that is written with it.
+    pub ambiguous_with: [Option<Sighting>; 2],
     pub doubts: Doubts,
     /// The first cell that is neither a number nor a gap among numbers.
     pub word: Option<Sighting>,
@@ -113,6 +117,7 @@ impl<'a> Census<'a> {
             orders: moments::orders(dates),
             spells: (spells_all, spells_all || may_be_labels),
             spellings: IndexMap::new(),
+            stored: Vec::new(),
             has_overflowed: false,
             may_overflow: wanted.uses == [Use::Evident] && storage != Storage::Text,
             numbers: 0,
@@ -122,6 +127,7 @@ impl<'a> Census<'a> {
             tallies: Default::default(),
             ambiguous: None,
             ambiguities: 0,
+            ambiguous_with: Default::default(),
             doubts: Doubts::default(),
             word: None,
             calendar: Calendar::default(),
@@ -171,6 +177,9 @@ impl<'a> Census<'a> {
                 let known = self.spellings.get_index_of(&*text);
                 let place =
                     known.unwrap_or_else(|| self.spellings.insert_full(text.into(), part.place(index)).0);
+                if known.is_none() && matches!(cell, Cell::Stored(_)) && self.wanted.uses == [Use::Evident] {
+                    self.stored.push(place);
+                }
                 self.latest_spellings.push(place as u32);
             }
         });
@@ -216,6 +225,7 @@ impl<'a> Census<'a> {
         let is_integer = match (readings, cell) {
             ([Some(one), Some(other)], _) if one != other => {
                 self.ambiguities += 1;
+                self.ambiguous_with[usize::from(cell.spelt().contains(','))].get_or_insert_with(sighting);
                 self.ambiguous.get_or_insert_with(sighting);
                 false
             }

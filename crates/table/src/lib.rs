@@ -30,6 +30,7 @@ mod source;
 mod spans;
 mod spellings;
 mod strays;
+mod sums;
 mod uses;
 pub mod wire;
 

@@ -20,6 +20,9 @@ pub enum Storage {
     Rounded,
     /// Durations, which are read in seconds.
     Seconds,
+    /// No type, since the file has only gaps in it.
+    #[serde(rename(serialize = "untyped"), skip_deserializing)]
+    Empty,
     /// Anything else, and every column of a text file or a workbook.
     #[default]
     Untyped,

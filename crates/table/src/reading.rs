@@ -16,6 +16,7 @@ use crate::meaning::{Column, Conversion, Setting, changed};
 use crate::part::{Heading, Part};
 use crate::sites::{Degrees, Origin};
 use crate::source::Cursor;
+use crate::sums::Sums;
 use crate::{
     Allowance, Decimal, Holds, Interface, Options, Result, SiteChoice, Sites, Source, Storage, Use, Wanted,
 };
@@ -206,6 +207,16 @@ impl Table {
                 self.interface.column(&unused.name)
             )));
         }
+        if let Format::Many(many) = &self.format
+            && let Some(term) =
+                request.columns.iter().find(|it| it.uses == [Use::Term] && many.may_be_codes(&it.name))
+        {
+            return Err(refused(format!(
+                "the folders' names give {} leading zeros, so it may hold codes or numbers; drop the zeros, or {}",
+                self.interface.column(&term.name),
+                self.interface.declare_factor()
+            )));
+        }
         let reading = self.survey_once(request, &vec![false; request.columns.len()], note)?;
         let lacks_spellings =
             |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
@@ -228,6 +239,7 @@ impl Table {
         };
         let axes = axis(0).zip(axis(1)).map(<[usize; 2]>::from);
         let (mut rows, mut origin) = (0, Origin::default());
+        let mut sums = if request.of_new_sites { Sums::default() } else { Sums::new(&censuses) };
         let skipped = self.scan(&places, |part| {
             rows += part.rows;
             censuses
@@ -235,6 +247,7 @@ impl Table {
                 .with_min_len(part.columns_a_thread())
                 .for_each(|census| census.add(&part, &self.gaps));
             note(&censuses);
+            sums.add(&part, &censuses);
             if let Some([x, y]) = axes {
                 let sites = censuses[x].latest.iter().zip(&censuses[y].latest).enumerate();
                 sites.for_each(|(index, (&x, &y))| origin.add([x, y], || part.place(index)));
@@ -263,6 +276,10 @@ impl Table {
         let is_settled = self.gaps.has_origin || self.gaps.others_are_meant || request.of_new_sites;
         if let Some(found) = origin.apart(geographic).filter(|_| !is_settled) {
             return Err(refused(format!("{found}; {}", self.interface.gap_or_meant(&self.options, ORIGIN))));
+        } else if let Some(place) = sums.found {
+            return Err(refused(format!(
+                "{place} holds the sums or the means of the rows next to it; remove it, or move it elsewhere if it is a measurement"
+            )));
         }
         Ok(Reading { table: self, places, axes, censuses, conversions, rows, columns })
     }

@@ -14,6 +14,12 @@ from .errors import InvalidInput
 MATERN = ("variance", "range", "smoothness", "nugget")
 
 
+class Nugget(float):
+    """One of a fit's several nuggets. In any mapping, it keeps the `levels` that they belong to."""
+
+    levels: tuple[object, ...] = ()
+
+
 class Parameters(tuple[float, ...]):
     """The values of a covariance's parameters: a named tuple, whose names depend on the covariance.
 
@@ -22,7 +28,7 @@ class Parameters(tuple[float, ...]):
     """
 
     _fields: tuple[str, ...]
-    # Of a fit with `nugget_by`: the labels that its nuggets belong to.
+    # Of a fit with `nugget_by` or of two pollutants: the labels that its nuggets belong to.
     _levels: tuple[object, ...] = ()
 
     def __new__(cls, *values: float, **named: float) -> Self:
@@ -44,7 +50,11 @@ class Parameters(tuple[float, ...]):
         return f"Parameters({', '.join(f'{name}={value!r}' for name, value in self._asdict().items())})"
 
     def _asdict(self) -> dict[str, float]:
-        return dict(zip(self._fields, self, strict=True))
+        values = dict(zip(self._fields, self, strict=True))
+        for name in (it for it in self._fields if self._levels and it.startswith("nugget")):
+            values[name] = nugget = Nugget(values[name])
+            nugget.levels = self._levels
+        return values
 
     def _replace(self, **changed: float) -> Self:
         other = type(self)(**self._asdict() | changed)

@@ -96,7 +96,8 @@ def _points(path: str | PathLike[str], table: str | None) -> Any:
     names = geopandas.list_layers(path).dropna()["name"].tolist()
     if len(names) > 1 and table not in names:
         raise InvalidInput(f"{path} has the layers {names}; choose one with its path and reading={{'table': ...}}")
-    return geopandas.read_file(path, layer=table if table in names else next(iter(names), None))
+    layer = table if table in names else next(iter(names), None)
+    return geopandas.read_file(path, layer=layer, engine="pyogrio", mixed_offsets_as_utc=False)
 
 
 def _chosen(raster: Any, layers: Sequence[str] | None, select: Mapping[str, Any] | None) -> Any:
@@ -144,7 +145,9 @@ def _ascii_cells(path: str | PathLike[str], shape: tuple[int, int]) -> NDArray[n
     try:
         numbers = np.array([np.nan if word in GRID_GAPS else float(word) for word in words])
         scale = float(header.get("multiplier:", 1))
-        return np.where(_holds(numbers, numbers[:1]), np.nan, numbers)[1:].reshape(shape) * scale
+        # GDAL rounds the cells to single precision, but not the mark.
+        is_empty = _holds(numbers, numbers[:1]) | np.isclose(numbers, numbers[0], rtol=2**-23, atol=0)
+        return np.where(is_empty, np.nan, numbers)[1:].reshape(shape) * scale
     except ValueError as error:
         raise InvalidInput(f"{path} needs a number or its NODATA_value in each cell: {error}") from None
 

@@ -17,7 +17,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import cells, errors, extras, layers, longitudes, pollutants, regions, scales, sources
 from .cluster import Cluster, default_cluster
-from .covariance import Covariance, Parameters, Point, is_table
+from .covariance import Covariance, Nugget, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
 from .effects import RESERVED, split
 from .fit import Fit
@@ -453,13 +453,13 @@ class Model:
             **self._marks,
             "covariance": self.covariance.name,
             "name": str(self._spec.value),
-            "fixed": {name: float(value) for name, value in (fixed or {}).items()},
+            "fixed": {name: float(value) for name, value in self._by_label(fixed).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
             "standard_errors": standard_errors,
             "information": information,
             "intervals": [intervals] if isinstance(intervals, str) else list(intervals),
             "level": level,
-            "test": {name: float(value) for name, value in (test or {}).items()},
+            "test": {name: float(value) for name, value in self._by_label(test).items()},
             "max_evaluations": max_evaluations,
             "precision": self.precision,
             "method": self.method,
@@ -687,22 +687,31 @@ class Model:
         )
 
     def _labelled(self, parameters: Parameters) -> Parameters:
-        parameters._levels = () if self._data.marks.nugget_by is None else tuple(self.nugget_levels)
+        parameters._levels = tuple(self.nugget_levels)
         return parameters
 
     def _parameters(self, point: Point) -> Parameters:
-        """A fit's nuggets follow their labels, which these rows may have fewer of."""
-        levels = point._levels if isinstance(point, Parameters) and self._data.marks.nugget_by is not None else ()
-        if isinstance(point, Parameters) and levels and (own := self.nugget_levels) != list(levels):
-            values = point._asdict()
-            names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
-            nuggets = [values.pop(name) for name in names[: len(levels)]]
-            for name, level, place in zip(names, own, Reader(self.cluster, self._spec.reading or {}).places(own, levels), strict=False):
-                if place < 0:
-                    raise errors.InvalidInput(f"the fit has no nugget for {level!r}, only for {list(levels)}; drop those rows, or fit again")
-                values[name] = nuggets[place]
-            point = values
-        return self.covariance.parameters(point)
+        named = point._asdict() if isinstance(point, Parameters) else point
+        return self.covariance.parameters(self._by_label(named) if isinstance(named, Mapping) else named)
+
+    def _by_label(self, given: Mapping[str, float] | None) -> dict[str, float]:
+        """A fit's nuggets follow their labels, which these rows may have fewer of. Its pollutants must keep their places."""
+        values = dict(given or {})
+        levels = next((list(it.levels) for it in values.values() if isinstance(it, Nugget)), [])
+        if not levels or (own := self.nugget_levels) in ([], levels):
+            return values
+        if self._data.marks.pollutant:
+            if any(str(it).lower() == str(other).lower() for it, other in zip(own, levels[::-1], strict=False)):
+                raise errors.InvalidInput(f"the fit has its pollutants in the order {levels}; keep that, or fit again")
+            return values
+        names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
+        nuggets = [values.pop(name, None) for name in names[: len(levels)]]
+        for name, level, place in zip(names, own, Reader(self.cluster, self._spec.reading or {}).places(own, levels), strict=False):
+            if place < 0:
+                raise errors.InvalidInput(f"the fit has no nugget for {level!r}, only for {levels}; drop those rows, or fit again")
+            if (nugget := nuggets[place]) is not None:
+                values[name] = nugget
+        return values
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
         point = {"covariance": self.covariance.name, "parameters": self._parameters(parameters)._asdict()}

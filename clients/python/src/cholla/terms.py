@@ -160,11 +160,14 @@ def _uses(side: Any) -> Iterator[tuple[str, Use]]:
 
 def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
     """Between terms, a power crosses those of a sum, and `/` nests within a factor. Anywhere else they read as arithmetic."""
-    opened, operand = list[int](), list[str]()
+    opened, operand, product = list[int](), list[str](), list[str]()
     for place, token in enumerate(tokens):
         is_power = token.startswith(("^", "**")) and "." not in operand and ("+" not in operand or any(it[0].isdigit() for it in operand))
-        is_square = token in ("*", ":") and tokens[place + 1 : place + 2] == operand
-        if is_power or is_square or (token == "/" and not any(it.replace(" ", "") in factors or it.startswith("C(") for it in operand)):
+        if token in product:
+            raise InvalidInput(f"between terms, `*` is no arithmetic, and makes no square of {token!r}; put that in `I()`, as in 'I(height ** 2)'")
+        if token not in ("*", ":", "(", ")"):
+            product = [] if token[0] in "+-/^*" or token == "in" else [*product, token]
+        if is_power or (token == "/" and not any(it.replace(" ", "") in factors or it.startswith("C(") for it in operand)):
             raise InvalidInput(f"between terms, `{token}` is no arithmetic; put that in `I()`, as in 'I(height ** 2)' or 'I(1 / height)'")
         opened += [place] * (token == "(")
         operand = tokens[opened.pop() : place] if token == ")" else [token]

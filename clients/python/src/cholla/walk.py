@@ -44,6 +44,9 @@ def named_by(given: str | PathLike[str]) -> list[str]:
 
     try:
         paths = sorted(visit(text, ("**",)) if is_folder else visit("", Path(text).parts), key=os.fsencode)
+        # Hard links have different real paths.
+        first = {(about.st_dev, about.st_ino): path for path in reversed(paths) for about in [os.stat(path)]}
+        paths = sorted(first.values(), key=os.fsencode)
     except OSError as error:
         raise InvalidInput(f"cannot read {error.filename}: {error.strerror}") from None
     if not paths:

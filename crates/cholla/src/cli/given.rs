@@ -87,6 +87,7 @@ impl GivenOptions {
         let covariates = Mean::model(mean.as_ref()).covariates;
         let data = Data::read(&self.data, &self.columns.or(columns.clone()), &terms, &model)?;
         data.check_times(columns.dated)?;
+        data.check_pollutants(&columns)?;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(

@@ -12,6 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::{Format, Skipped};
 use crate::cells::labels::{folded, tidied};
+use crate::cells::numbers::are_digits;
 use crate::error::{InFile, Place, excerpt, refused};
 use crate::part::{Cells, Heading, Part, Sink};
 use crate::source::Cursor;
@@ -31,6 +32,8 @@ pub struct Many {
     /// That of the first file that [has one](Format::stand_in).
     pub stand_in: Option<Error>,
     pub spares_the_comma: bool,
+    /// The columns without a type that some folder's name gives a leading zero.
+    padded: HashSet<String>,
     /// As the last scan found them.
     scanned: Mutex<Vec<InFile>>,
 }
@@ -51,21 +54,39 @@ pub fn open(
         header: Vec::new(),
         stand_in: None,
         spares_the_comma: true,
+        padded: HashSet::new(),
         scanned: Mutex::default(),
     };
     // The first file whose table has no name, and the first whose table has one.
     let mut kinds = [None; 2];
     let mut known = HashSet::new();
     for nth in 0..many.files.len() {
-        let (format, header, _) = many.open_one(nth)?;
+        let (format, header, constants) = many.open_one(nth)?;
+        for (heading, cell) in header.iter().rev().zip(constants.iter().rev()) {
+            if heading.storage == Storage::Untyped
+                && cell.len() > 1
+                && cell.starts_with('0')
+                && are_digits(cell)
+            {
+                many.padded.insert(alike(&heading.name));
+            }
+        }
         many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
         known.extend(new.iter().map(|it| alike(&it.name)));
         many.header.extend(new);
-        let zones: HashMap<_, _> = header.iter().map(|it| (alike(&it.name), &it.zone)).collect();
+        for own in many.header.iter_mut().filter(|own| own.storage == Storage::Empty) {
+            if let Some(found) = find(&header, &own.name) {
+                (own.storage, own.zone) = (header[found].storage, header[found].zone.clone());
+            }
+        }
+        let by_name: HashMap<_, _> = header.iter().map(|it| (alike(&it.name), it)).collect();
         for own in many.header.iter_mut().filter(|own| own.zone.is_some()) {
-            if zones.get(&alike(&own.name)) != Some(&&own.zone) {
+            if by_name
+                .get(&alike(&own.name))
+                .is_none_or(|it| it.storage != Storage::Empty && it.zone != own.zone)
+            {
                 own.zone = None;
             }
         }
@@ -147,6 +168,10 @@ impl Many {
         Ok(skipped)
     }
 
+    pub fn may_be_codes(&self, column: &str) -> bool {
+        self.padded.contains(&alike(column))
+    }
+
     /// The file of a row of the table, which counts from 1. Nothing until it has been scanned.
     pub fn file_of(&self, row: usize) -> Option<InFile> {
         let files = self.scanned.lock().unwrap_or_else(PoisonError::into_inner);
@@ -158,9 +183,12 @@ impl Many {
         let ((path, file), mut constants) = (&self.files[nth], Vec::new());
         let (format, mut header) = Format::open(file.clone(), &self.expected, &self.options, self.interface)
             .map_err(|it| named(&shown(path), it))?;
-        for (name, cell) in partitions::on_path(path).filter(|_| matches!(format, Format::Parquet(_))) {
-            if header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name)) {
-                header.push(Heading { name, storage: Storage::Untyped, zone: None });
+        for (name, cell) in partitions::on_path(path) {
+            if let Format::Parquet(parquet) = &format
+                && header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name))
+            {
+                let storage = if parquet.had_text(&name) { Storage::Text } else { Storage::Untyped };
+                header.push(Heading { name, storage, zone: None });
                 constants.push(cell);
             }
         }
@@ -176,7 +204,8 @@ impl Many {
                 "it needs one column named {column}, as another file has; add that, or leave the file out"
             ))),
             Some((found, own))
-                if own == *storage || (own, *storage) == (Storage::Exact, Storage::Rounded) =>
+                if [*storage, Storage::Empty].contains(&own)
+                    || (own, *storage) == (Storage::Exact, Storage::Rounded) =>
             {
                 Ok(found)
             }

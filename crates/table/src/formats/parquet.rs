@@ -23,6 +23,7 @@ use parquet::basic::{Encoding, LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
+use serde::Deserialize;
 
 use super::pages::Pages;
 use super::{Format, footer, guarded};
@@ -125,9 +126,38 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
 
 /// The types that the columns had in the program that wrote them, if it says.
 fn written_schema(about: &ArrowReaderMetadata) -> Option<Schema> {
-    let pairs = about.metadata().file_metadata().key_value_metadata()?;
-    let encoded = pairs.iter().rfind(|pair| pair.key == ARROW_SCHEMA_META_KEY)?.value.as_ref()?;
+    let encoded = note(about, ARROW_SCHEMA_META_KEY)?;
     arrow_ipc::convert::try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(encoded).ok()?).ok()
+}
+
+fn note<'a>(about: &'a ArrowReaderMetadata, key: &str) -> Option<&'a str> {
+    let pairs = about.metadata().file_metadata().key_value_metadata()?;
+    pairs.iter().rfind(|pair| pair.key == key)?.value.as_deref()
+}
+
+/// Numbers that stand for something else to the program that wrote them, as pandas' periods do.
+fn refuse_foreign(field: &Field) -> Result<()> {
+    match field.extension_type_name() {
+        Some(kind) if field.data_type().is_numeric() && !kind.starts_with("arrow.") => Err(refused(format!(
+            "the Parquet column `{}` has the type {}, which only its own program knows; write it as dates, text or plain numbers",
+            excerpt(field.name(), 200),
+            excerpt(kind, 80)
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// What pandas notes of a frame.
+#[derive(Deserialize)]
+struct Pandas {
+    columns: Vec<PandasColumn>,
+}
+
+#[derive(Deserialize)]
+struct PandasColumn {
+    field_name: Option<String>,
+    pandas_type: String,
+    numpy_type: String,
 }
 
 /// Offsets say all that there is to say of UTC and of a zone such as `+01:00`.
@@ -150,6 +180,7 @@ fn storage(kind: &DataType) -> Storage {
     match kind {
         DataType::Utf8View | DataType::BinaryView | DataType::FixedSizeBinary(_) => Storage::Text,
         DataType::Duration(_) => Storage::Seconds,
+        DataType::Null => Storage::Empty,
         _ if kind.is_floating() => Storage::Rounded,
         _ if kind.is_numeric() => Storage::Exact,
         _ => Storage::Untyped,
@@ -157,10 +188,20 @@ fn storage(kind: &DataType) -> Storage {
 }
 
 impl Parquet {
+    /// Whether pandas had text in a column that is now in the names of folders.
+    pub fn had_text(&self, column: &str) -> bool {
+        let frame = note(&self.about, "pandas").and_then(|json| serde_json::from_str::<Pandas>(json).ok());
+        frame.iter().flat_map(|it| &it.columns).any(|it| {
+            it.field_name.as_deref() == Some(column)
+                && (it.pandas_type == "unicode" || it.numpy_type.starts_with("str"))
+        })
+    }
+
     /// The other columns are not even unpacked.
     pub fn scan(&self, places: &[usize], allowance: &Allowance, sink: Sink) -> Result<()> {
         let (fields, schema) =
             (Vec::from_iter(places.iter().map(|&place| self.plain[place])), self.about.parquet_schema());
+        fields.iter().try_for_each(|&field| refuse_foreign(self.about.schema().field(field)))?;
         let mask = ProjectionMask::roots(schema, fields.iter().copied());
         let rows_at_once = self.rows_at_once(&fields, &mask, allowance.part_bytes)?;
         guarded(unreadable, || {

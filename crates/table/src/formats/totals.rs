@@ -1,4 +1,5 @@
-//! Rows that sum up the others, as spreadsheets have them. Only a word in one of their cells tells them from measurements.
+//! Rows that sum up the others, as spreadsheets have them. A word in one of their cells gives them away,
+//! even where [arithmetic](crate::sums) does not.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -23,6 +24,9 @@ const TOTALS: &[&str] = &[
     "totaux",
     "gesamtsumme",
     "zwischensumme",
+    "ergebnis",
+    "小計",
+    "小计",
     "итого",
     "всего",
     "合計",
@@ -48,6 +52,8 @@ const STATISTICS: [&str; 9] = ["min", "max", "minimum", "maximum", "count", "std
 const FILLERS: [&str; 8] = ["grand", "sub", "annual", "network", "station", "stations", "sites", "rows"];
 /// A word that comes more often than this in the midst of rows is a category, such as the `Total` beside `Dissolved`.
 const FEW: usize = 8;
+/// A cell with more bytes is a remark.
+const LONGEST_LABEL: usize = 80;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Mark {
@@ -69,19 +75,51 @@ struct Marked {
     different: Vec<String>,
 }
 
-/// The marked cells of a table, by column and by whether they are mere mentions.
+/// The cells of one column that begin or end with one word for a total or a mean, as `Total North` and `Total South` do.
 #[derive(Default)]
-pub struct Totals(BTreeMap<(usize, bool), Marked>);
+struct Series {
+    count: usize,
+    /// The first few different ones, each with its place unless it came again.
+    labels: BTreeMap<String, Option<Place>>,
+}
+
+impl Series {
+    fn add(&mut self, cell: &str, place: Place) {
+        self.count += 1;
+        if let Some(known) = self.labels.get_mut(cell) {
+            *known = None;
+        } else if self.labels.len() < FEW {
+            self.labels.insert(cell.into(), Some(place));
+        }
+    }
+
+    /// Each group has one subtotal, while a category such as `Total nitrogen` comes again.
+    fn first_subtotal(&self, rows: usize) -> Option<Place> {
+        let lone = || self.labels.values().flatten().copied();
+        lone().min().filter(|_| lone().count() >= 2 && 2 * self.count < rows)
+    }
+}
+
+#[derive(Default)]
+pub struct Totals {
+    /// By column, and by whether they are mere mentions.
+    marked: BTreeMap<(usize, bool), Marked>,
+    /// By column and word.
+    series: BTreeMap<(usize, &'static str), Series>,
+}
 
 impl Totals {
     pub fn add(&mut self, row: &StringRecord, place: Place) {
-        for (&(column, _), Marked { different, .. }) in &mut self.0 {
+        for (&(column, _), Marked { different, .. }) in &mut self.marked {
             if different.len() <= FEW && !different.iter().any(|it| *it == row[column]) {
                 different.push(row[column].into());
             }
         }
         let filled = row.iter().map(trimmed).enumerate().filter(|(_, cell)| !cell.is_empty());
         for (nth, (column, cell)) in filled.enumerate() {
+            if let Some(word) = word_at_an_end(cell) {
+                self.series.entry((column, word)).or_default().add(cell, place);
+            }
             let Some(mark) = mark(cell, nth == 0).filter(|&mark| nth == 0 || mark >= Mark::Mean) else {
                 continue;
             };
@@ -92,7 +130,7 @@ impl Totals {
                 open_their_rows: true,
                 different: Vec::new(),
             };
-            let marked = self.0.entry((column, mark == Mark::Mention)).or_insert(fresh);
+            let marked = self.marked.entry((column, mark == Mark::Mention)).or_insert(fresh);
             marked.count += 1;
             marked.strongest = marked.strongest.max(mark);
             marked.open_their_rows &= nth == 0;
@@ -111,8 +149,26 @@ impl Totals {
                 it.different.len() > FEW || it.count <= FEW && (are_last || it.strongest == Mark::Total);
             (are_last || are_rare) && (it.open_their_rows || is_no_category)
         };
-        self.0.values().filter(is_doubtful).map(|it| it.first).min()
+        let subtotals = self.series.values().filter_map(|it| it.first_subtotal(rows));
+        self.marked.values().filter(is_doubtful).map(|it| it.first).chain(subtotals).min()
     }
+}
+
+/// The word for a total or a mean that a label begins or ends with. `above average` is a grade.
+fn word_at_an_end(cell: &str) -> Option<&'static str> {
+    let is_digit = |it: char| it.is_ascii_digit() || it == '-';
+    if cell.starts_with(is_digit) && cell.ends_with(is_digit) || cell.len() > LONGEST_LABEL {
+        return None;
+    }
+    let mut words = cell.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
+    let ends = [words.next()?, words.next_back()?].map(caseless);
+    let has = |word: &&str| ends.iter().any(|end| end.eq_ignore_ascii_case(word));
+    TOTALS.iter().chain(MEANS).copied().find(has).filter(|_| !["above", "below"].iter().any(has))
+}
+
+/// For a comparison that minds no case in ASCII.
+fn caseless(word: &str) -> Cow<'_, str> {
+    if word.is_ascii() { word.into() } else { word.to_lowercase().into() }
 }
 
 fn mark(cell: &str, opens_its_row: bool) -> Option<Mark> {
@@ -125,7 +181,7 @@ fn mark(cell: &str, opens_its_row: bool) -> Option<Mark> {
     let (mut found, mut has_others) = (None, false);
     let words = cell.split([' ', ':', ',', '-', '.', '*', '/', '_']).filter(|word| !word.is_empty());
     for word in words.take_while(|word| *word != "of" && !word.starts_with('(')) {
-        let word = if word.is_ascii() { Cow::from(word) } else { word.to_lowercase().into() };
+        let word = caseless(word);
         let is_among = |words: &[&str]| words.iter().any(|it| word.eq_ignore_ascii_case(it));
         if is_among(TOTALS) {
             found = Some(Mark::Total);

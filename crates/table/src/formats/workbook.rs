@@ -1,5 +1,6 @@
 //! Excel's `.xlsx`. A sheet becomes text with a line for each of its rows, since people lay it out as they do text.
 
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::io::{self, BufReader, Read};
 
@@ -8,6 +9,7 @@ use calamine::{DataRef, Reader, SheetType, SheetVisible, Xlsx};
 
 use super::header::is_datum;
 use super::{choose, guarded, packing};
+use crate::cells::numbers;
 use crate::error::{excerpt, refused};
 use crate::source::Cursor;
 use crate::{Error, Interface, Options, Result};
@@ -34,7 +36,7 @@ pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result
         let mut widths = indexmap::IndexMap::new();
         for name in Vec::from_iter(sheets.map(|sheet| sheet.name.clone())) {
             let (mut width, mut has_data, mut last_datum) = (0, false, None);
-            each_cell(&mut workbook, &name, |(row, column), cell| {
+            let timed = each_cell(&mut workbook, &name, &HashSet::new(), |(row, column), cell| {
                 width = width.max(column + 1);
                 has_data =
                     has_data || (is_datum(cell) || cell == UNWORKED) && last_datum.replace(row) == Some(row);
@@ -43,11 +45,11 @@ pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result
             if width == 0 && options.table.as_ref() == Some(&name) {
                 return Err(refused(format!("the sheet {} is empty; name another", interface.cell(&name))));
             }
-            widths.extend((width > 0).then_some((name, (width, has_data))));
+            widths.extend((width > 0).then_some((name, (width, has_data, timed))));
         }
         // A sheet of notes has no row with two numbers, so it cannot hold sites.
-        if widths.values().any(|&(_, has_data)| has_data) {
-            widths.retain(|name, (_, has_data)| *has_data || options.table.as_ref() == Some(name));
+        if widths.values().any(|&(_, has_data, _)| has_data) {
+            widths.retain(|name, (_, has_data, _)| *has_data || options.table.as_ref() == Some(name));
         }
         let (name, stand_in) =
             choose(widths.keys().cloned().collect(), "the Excel workbook", options, interface)?;
@@ -63,7 +65,7 @@ pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result
         }
         let (mut text, mut at, last) = (String::new(), (0, 0), widths[&name].0 - 1);
         let mut is_first = true;
-        each_cell(&mut workbook, &name, |place, cell| {
+        each_cell(&mut workbook, &name, &widths[&name].2, |place, cell| {
             if place <= at && !std::mem::take(&mut is_first) {
                 return Err(unreadable("its cells are out of order"));
             }
@@ -101,36 +103,54 @@ fn check_size(file: &Cursor) -> Result<()> {
     Ok(())
 }
 
-/// Visits the cells that are not empty, each with its row and its column.
+/// Visits the cells that are not empty, each with its row and its column. A midnight is spelt out in the columns that are
+/// `timed`. Returns those: the columns that have another time of day in some row with a number.
 fn each_cell(
     workbook: &mut Workbook,
     sheet: &str,
+    timed: &HashSet<u32>,
     mut visit: impl FnMut((usize, usize), &str) -> Result<()>,
-) -> Result<()> {
+) -> Result<HashSet<u32>> {
+    let (mut found, mut in_row, mut has_number, mut last_row) = (HashSet::new(), HashSet::new(), false, 0);
     let mut cells = workbook.worksheet_cells_reader(sheet).map_err(unreadable)?;
     while let Some(cell) = cells.next_cell_with_formula_metadata().map_err(unreadable)? {
         let is_unworked = cell.formula.is_some() && cell.value == DataRef::Empty;
-        let ((row, column), text) =
-            (cell.pos, if is_unworked { UNWORKED.into() } else { spelt(&cell.value) });
+        let ((row, column), text) = (
+            cell.pos,
+            if is_unworked { UNWORKED.into() } else { spelt(&cell.value, || timed.contains(&cell.pos.1)) },
+        );
         if row >= MOST_ROWS || column >= MOST_COLUMNS {
             return Err(unreadable("a cell is outside the sheet"));
         } else if !text.is_empty() {
             visit((row as usize, column as usize), &text)?;
         }
+        if std::mem::replace(&mut last_row, row) != row {
+            in_row.clear();
+            has_number = false;
+        }
+        match cell.value {
+            DataRef::Int(_) | DataRef::Float(_) => has_number = true,
+            DataRef::DateTime(_) | DataRef::DateTimeIso(_) => {
+                in_row.extend(text.contains(':').then_some(column))
+            }
+            _ => has_number = has_number || numbers::readings(&text) != [None; 2],
+        }
+        if has_number {
+            found.extend(in_row.drain());
+        }
     }
-    Ok(())
+    Ok(found)
 }
 
-fn spelt(cell: &DataRef) -> String {
+fn spelt(cell: &DataRef, is_timed: impl Fn() -> bool) -> String {
     match cell {
         DataRef::Empty => String::new(),
         DataRef::Int(number) => number.to_string(),
         DataRef::Float(number) => format!("{STORED}{number}"),
         DataRef::Bool(truth) => truth.to_string().to_uppercase(),
         DataRef::SharedString(text) => text.trim_start_matches(STORED).into(),
-        DataRef::String(text) | DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
-            text.trim_start_matches(STORED).into()
-        }
+        DataRef::DateTimeIso(text) => text.replacen('T', " ", 1),
+        DataRef::String(text) | DataRef::DurationIso(text) => text.trim_start_matches(STORED).into(),
         DataRef::Error(error) => error.to_string(),
         // A time of day is a fraction of the day before Excel's first, and 24:00 is the whole of it.
         DataRef::DateTime(clock) if clock.is_duration() || clock.as_f64() <= 1.0 => {
@@ -138,7 +158,7 @@ fn spelt(cell: &DataRef) -> String {
             format!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)
         }
         DataRef::DateTime(moment) => match moment.to_ymd_hms_milli() {
-            (year, month, day, 0, 0, 0, 0) => format!("{year}-{month:02}-{day:02}"),
+            (year, month, day, 0, 0, 0, 0) if !is_timed() => format!("{year}-{month:02}-{day:02}"),
             (year, month, day, hour, minute, second, milli) => {
                 let text = format!("{year}-{month:02}-{day:02} {hour:02}:{minute:02}:{second:02}.{milli:03}");
                 text.trim_end_matches(".000").into()

@@ -47,8 +47,16 @@ impl Column<'_> {
 
     pub(super) fn verbatim(&self) -> Meaning {
         let cells = &self.census.spellings;
-        let spellings =
+        let mut spellings: Vec<String> =
             cells.keys().map(|text| text.replace("\r\n", " ").replace(['\r', '\n'], " ")).collect();
+        // Beside text whose decimal mark matters, a stored 1.25 becomes `125e-2`, which speaks for neither mark.
+        if self.census.ambiguous.is_some() || self.census.tallies[0].misfit.is_some() {
+            for &place in &self.census.stored {
+                if let Some((whole, fraction)) = spellings[place].split_once('.') {
+                    spellings[place] = format!("{whole}{fraction}e-{}", fraction.len());
+                }
+            }
+        }
         let rows = cells.values().map(|spot| spot.place.row).collect();
         let labels = Labels { levels: Levels { spellings, are_numbers: false }, rows, verbatim: true };
         (Holds::Labels(labels), Conversion::Labels((0..cells.len()).map(|code| code as f64).collect()))

@@ -224,17 +224,20 @@ impl Column<'_> {
     }
 
     /// A few cells that need this `mark`, such as a stray `12.5`, may not change what the user has said of many like `1.234`.
+    /// And no number of them makes thousands of a cell that is written with the user's mark.
     fn refuse_to_overrule(&self, mark: Decimal) -> Result<()> {
         let (setting, census, stated) = (self.setting, self.census, 1 - mark as usize);
         // New sites inherit the option, and it may have been said of them alone if this is plain CSV.
         let may_be_of_another = setting.of_new_sites
             || mark == Decimal::Point && !setting.spares_the_comma && setting.marks[stated] == 0;
         let tally = &census.tallies[stated];
-        if let (Some(stray), Some(cell)) = (&tally.misfit, &census.ambiguous)
+        let outnumbering = census
+            .ambiguous
+            .as_ref()
+            .filter(|_| census.ambiguities > tally.misfits && self.degrees.is_none() && !may_be_of_another);
+        if let (Some(stray), Some(cell)) =
+            (&tally.misfit, census.ambiguous_with[stated].as_ref().or(outnumbering))
             && setting.options.decimal.is_some_and(|it| it != mark)
-            && census.ambiguities > tally.misfits
-            && self.degrees.is_none()
-            && !may_be_of_another
         {
             let option = self.option("decimal", ["point", "comma"][stated]);
             let other = format!("{} in {}", setting.interface.cell(&cell.text), cell.place);

@@ -273,6 +273,20 @@ impl Data {
         self.pollutants.as_ref().map_or(&[], |it| it.column.ranks())
     }
 
+    /// Fails if a pollutant had the other place in a fit, since the parameters go by place.
+    pub fn check_pollutants(&self, fitted: &ColumnOptions) -> Result<(), Error> {
+        let [first, second] = self.pollutants() else { return Ok(()) };
+        let pieces = |names: &str| Vec::from_iter(names.split(',').map(|it| it.trim().to_lowercase()));
+        let (earlier, value) = (pieces(fitted.value()), fitted.value());
+        let is_same = earlier == [pieces(first), pieces(second)].concat();
+        if !is_same && (earlier.starts_with(&pieces(second)) || earlier.ends_with(&pieces(first))) {
+            return Err(invalid(format!(
+                "the fit has its pollutants in the order {value}; keep that in --value, or fit again"
+            )));
+        }
+        Ok(())
+    }
+
     /// The `covariance` that the user has named, and for two pollutants the one that has them.
     pub fn covariance(&self, covariance: Option<String>) -> Option<String> {
         let both = covariance.iter().map(String::as_str).chain([covariance::Extension::Bivariate.name()]);

@@ -74,19 +74,35 @@ impl Data {
         let (time, rows, mut cells) = self.typed_time(text)?;
         let Holds::Moments { days: days @ 1.., .. } = cells[0].holds else { return Ok(None) };
         // The days are added on the clock, since one of them may have 23 or 25 hours.
+        let shown = self.shown_at(self.time_of(text)?).filter(|shown| shown.fract() == 0.0);
+        if let Some(midnight) = shown.and_then(|shown| self.time_showing(shown + f64::from(days))) {
+            return Ok(Some(midnight));
+        }
         cells[0].numbers[0] += f64::from(days) * SECONDS_A_DAY;
         Ok(Some(converted(&time, cells, &rows)?[0][0]))
     }
 
+    /// The seconds by which a time as the user typed it is ahead of UTC, if it says.
+    pub fn offset_of(&self, text: &str) -> Result<Option<i32>, Error> {
+        let (.., cells) = self.typed_time(text)?;
+        let Holds::Moments { clock, .. } = &cells[0].holds else { return Ok(None) };
+        Ok(clock.offsets.map(|[offset, _]| offset))
+    }
+
+    /// That of the times, if they are dates.
+    pub fn clock(&self) -> Option<&Clock> {
+        self.time()?.clock()
+    }
+
     /// What the data's clock shows at a time, in days. Nothing unless it has a zone by name.
     pub fn shown_at(&self, time: f64) -> Option<f64> {
-        Some(self.time()?.clock()?.shown(in_seconds(time))? / SECONDS_A_DAY)
+        Some(self.clock()?.shown(in_seconds(time))? / SECONDS_A_DAY)
     }
 
     /// The reverse. Nothing if the clock skips that, or shows it twice.
     pub fn time_showing(&self, shown: f64) -> Option<f64> {
         let zoneless = Clock { zoned: false, offsets: None, zone: None };
-        Some(self.time()?.clock()?.settle(&zoneless, in_seconds(shown)).ok()? / SECONDS_A_DAY)
+        Some(self.clock()?.settle(&zoneless, in_seconds(shown)).ok()? / SECONDS_A_DAY)
     }
 
     fn typed_time(&self, text: &str) -> Result<([Column; 1], Rows, Vec<Cells>), Error> {

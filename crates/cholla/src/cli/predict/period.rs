@@ -2,6 +2,8 @@
 
 use api::Error;
 use geometry::{Columns, MAX_ROWS, TIME};
+use itertools::Itertools;
+use table::Clock;
 
 use super::lattice::{Lattice, SLACK, distinct};
 use crate::cli::data::Data;
@@ -10,6 +12,8 @@ use crate::cli::output::{count, note};
 
 /// Times that differ by less than this share of a step are one.
 const ROUNDING: f64 = 1e-6;
+/// In days. Summer time moves a clock by no more, so steps up to this long stay in time with it.
+const HOUR: f64 = (1.0 + ROUNDING) / 24.0;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -56,19 +60,30 @@ impl Period {
         let midnight = data.midnight_after(ends.1).map_err(in_period)?;
         let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
         let shown = own.iter().map(|&time| data.shown_at(time)).collect::<Option<Vec<_>>>();
+        let step = &step.map(|step| unrounded(step, data.clock().is_some()));
         let times = match shown.filter(|shown| follows_the_clock(&own, shown, *step)) {
-            None => times_within((first, last, midnight), *step, &own)?,
+            None => {
+                let times = times_within((first, last, midnight), *step, &own)?;
+                let change = data.offset_of(ends.0)?.zip(data.offset_of(ends.1)?).map_or(0, |(a, b)| a - b);
+                if data.clock().is_some_and(|it| may_leave_the_clock(it, change, &times, *step, &own)) {
+                    return Err(invalid(
+                        "the clock may change within --period, and the data has only offsets, which do not tell when; \
+                         give it as Parquet with its time zone, or list the times in the file for --at",
+                    ));
+                }
+                times
+            }
             Some(shown) => {
                 let at = |time| data.shown_at(time).unwrap_or(time);
-                let back = |it: f64| {
-                    match shown.binary_search_by(|other| other.total_cmp(&it)) {
-                    Ok(measured) => Ok(own[measured]),
-                    Err(_) => data.time_showing(it).ok_or_else(|| {
-                        invalid("the data's clock skips or repeats a time of --period; list the times in the file for --at")
+                let measured = shown.iter().map(|it| it.to_bits()).zip(&own).into_group_map();
+                let back = |it: f64| match measured.get(&it.to_bits()).map(Vec::as_slice) {
+                    Some(&[&time]) => Ok(time),
+                    _ => data.time_showing(it).ok_or_else(|| {
+                        let remedy = "list the times in the file for --at";
+                        invalid(format!("the data's clock skips or repeats a time of --period; {remedy}"))
                     }),
-                }
                 };
-                let local = times_within((at(first), at(last), midnight.map(at)), *step, &shown)?;
+                let local = times_within((at(first), at(last), midnight.map(at)), *step, &distinct(&shown))?;
                 local.into_iter().map(back).collect::<Result<_, _>>()?
             }
         };
@@ -107,15 +122,45 @@ fn follows_the_clock(own: &[f64], shown: &[f64], step: Option<f64>) -> bool {
     let even = |times: &[f64]| {
         Lattice::through(times).filter(|it| times.iter().all(|&time| it.is_near(time, ROUNDING)))
     };
-    let is_in_days = |step: f64| step > 0.5 && (step - step.round()).abs() <= ROUNDING;
-    shown.is_sorted_by(|a, b| a < b)
-        && match (even(shown), even(own)) {
-            (None, Some(it)) if is_in_days(it.step) => false,
-            (Some(it), other) if other.is_none_or(|other| other.count > it.count + 1) => {
-                step.is_none_or(is_in_days)
-            }
-            (local, _) => step.or(local.map(|it| it.step)).is_some_and(is_in_days),
+    let is_whole = |count: f64| count > 0.5 && (count - count.round()).abs() <= ROUNDING * count;
+    let in_order = shown.is_sorted_by(|a, b| a < b);
+    match (even(shown).filter(|_| in_order), even(own), step) {
+        // The data's own times do not follow it.
+        (None, Some(it), _) if is_whole(it.step) => false,
+        (None, Some(it), Some(step)) if it.step > HOUR => is_whole(step),
+        (.., Some(step)) => is_whole(step) || step > HOUR && is_whole(1.0 / step),
+        (Some(it), other, None) => {
+            is_whole(it.step) || other.is_none_or(|other| other.count > it.count + 1 && it.step > HOUR)
         }
+        (None, _, None) => false,
+    }
+}
+
+/// Whether evenly spaced `times` may drift against a `clock` of which only some offsets are known. The offsets of the
+/// period's ends differ by a `change` of so many seconds.
+fn may_leave_the_clock(clock: &Clock, change: i32, times: &[f64], step: Option<f64>, own: &[f64]) -> bool {
+    let ([least, most], days) =
+        (clock.offsets.unwrap_or_default(), |seconds: i32| f64::from(seconds) / 86_400.0);
+    let step = step.or_else(|| Lattice::through(own).filter(|_| least == most).map(|it| it.step));
+    let is_measured = |time: f64| {
+        own.get(own.partition_point(|&it| it < time - ROUNDING)).is_some_and(|&it| it <= time + ROUNDING)
+    };
+    let just_misses = |&time: &f64| {
+        !is_measured(time)
+            && [least - most, most - least].iter().any(|&shift| is_measured(time + days(shift)))
+    };
+    // It takes a month for a clock to change and change back.
+    let is_long = times[times.len() - 1] - times[0] > 31.0;
+    clock.zone.is_none()
+        && step.is_some_and(|step| step > HOUR)
+        && (change != 0 && days(change.abs()) <= HOUR
+            || least < most && (is_long || times.iter().any(just_misses)))
+}
+
+/// No decimal is an hour in days, so a `step` such as 0.0417 stands for the whole minutes that it was rounded from.
+fn unrounded(step: f64, is_in_days: bool) -> f64 {
+    let (parts, slack) = ((1.0 / step).round(), if is_in_days { 5e-3 } else { 1e-5 });
+    if 1440.0 % parts == 0.0 && (step * parts - 1.0).abs() <= slack { 1.0 / parts } else { step }
 }
 
 /// The times from the `first` to the `last`, or to the `midnight` after that. Any that the data has are its `own`.

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use api::{Error, invalid};
@@ -26,6 +27,9 @@ pub fn files_named_by(path: &Path) -> Result<Option<Vec<PathBuf>>, Error> {
         return Ok(None);
     }
     walk.found.sort_by(|a, b| a.as_os_str().cmp(b.as_os_str()));
+    // Hard links have different real paths.
+    let mut inodes = HashSet::new();
+    walk.found.retain(|path| path.metadata().ok().is_none_or(|it| inodes.insert((it.dev(), it.ino()))));
     if walk.found.is_empty() {
         return Err(invalid(format!("cannot read {}: it has no files", path.display())));
     }

@@ -1,0 +1,138 @@
+//! Rows whose site and value are the sums or the means of the rows next to them. Arithmetic finds those in any format and
+//! language, even without a name. Only the first subtotal of a file need be found, so each run begins near its top.
+
+use crate::Use;
+use crate::census::Census;
+use crate::error::Spot;
+use crate::part::Part;
+
+/// A row is refused if a measurement would agree so well at most this often.
+const CHANCE: f64 = 1e-5;
+/// Among fewer sites, one may well be the middle or the sum of the others, by the design of a plot or a grid.
+const MANY: f64 = 10.0;
+/// The share of a number that single precision may have lost.
+const ROUNDING: f64 = 2e-7;
+/// So many first rows may sum up those below them: a grand total, and the first group's.
+const HEADS: usize = 2;
+
+/// The numbers of one column in some consecutive rows.
+#[derive(Clone, Copy)]
+struct Run {
+    count: f64,
+    sum: f64,
+    least: f64,
+    most: f64,
+}
+
+impl Run {
+    const EMPTY: Self = Self { count: 0.0, sum: 0.0, least: f64::INFINITY, most: f64::NEG_INFINITY };
+
+    fn add(&mut self, number: f64) {
+        if number.is_finite() {
+            (self.count, self.sum) = (self.count + 1.0, self.sum + number);
+            (self.least, self.most) = (self.least.min(number), self.most.max(number));
+        }
+    }
+
+    fn distance(&self, number: f64) -> f64 {
+        (number - self.sum / self.count).abs()
+    }
+
+    fn is_far_from(&self, number: f64) -> bool {
+        self.distance(number) > (self.most - self.least) * (4.0 * MANY / self.count).max(2.0)
+    }
+
+    /// If a number sums these up but for rounding, the chance that a measurement would.
+    fn chance_of(&self, number: f64) -> Option<f64> {
+        if self.least >= self.most || !number.is_finite() || [self.least, self.most].contains(&number) {
+            return None;
+        }
+        // Subtotals make the sum twice the grand total.
+        let slack = self.count.sqrt();
+        let summaries = [(self.sum / self.count, 1.0), (self.sum, slack), (self.sum / 2.0, slack)];
+        let width = summaries.into_iter().find_map(|(summary, slack)| agreement(number, summary, slack))?;
+        Some((width / self.distance(number).max(self.most - self.least)).min(1.0))
+    }
+}
+
+/// How closely a number agrees with a `summary`, unless it is off by over `slack` units of its last digit.
+fn agreement(number: f64, summary: f64, slack: f64) -> Option<f64> {
+    let (gap, finest, mut scale) = ((number - summary).abs(), ROUNDING * number.abs(), 1.0);
+    while (gap - finest) * scale <= slack {
+        let digits = number.abs() * scale;
+        if finest * scale >= 1.0 || (digits - digits.round()).abs() <= 1e-12 * digits {
+            return Some((2.0 * gap).max(1.0 / scale));
+        }
+        scale *= 10.0;
+    }
+    None
+}
+
+/// Whether a `row` sums up some others. It has two coordinates, and then the values.
+fn sums_up(row: &[f64], others: &[Run]) -> bool {
+    let chance = |column: usize| others[column].chance_of(row[column]);
+    let Some(of_site) = chance(0).and_then(|x| Some(x * chance(1)?)) else { return false };
+    let is_far = (0..2).all(|axis| others[axis].is_far_from(row[axis]));
+    match (2..row.len()).filter_map(chance).reduce(f64::min) {
+        of_value if is_far => of_site * of_value.unwrap_or(1.0) <= CHANCE,
+        // Each row of the run had its chance to agree.
+        Some(of_value) if others[0].count >= MANY => of_site * of_value * others[0].count <= CHANCE,
+        Some(of_value) => of_value <= CHANCE,
+        None => false,
+    }
+}
+
+/// The search for such a row.
+#[derive(Default)]
+pub struct Sums {
+    /// The places among the censuses of two coordinates and the values. None if the sites are not being read.
+    columns: Vec<usize>,
+    /// All the rows of this file so far.
+    above: Vec<Run>,
+    /// Its first rows, each with those below it.
+    heads: Vec<(Spot, Vec<f64>, Vec<Run>)>,
+    pub found: Option<Spot>,
+}
+
+impl Sums {
+    pub fn new(censuses: &[Census]) -> Self {
+        let having = |uses| (0..censuses.len()).filter(move |&place| censuses[place].wanted.has(uses));
+        let mut columns = Vec::from_iter(having(&[Use::Coordinate][..]).take(2));
+        let [x, y] = columns[..] else { return Self::default() };
+        let name = |place: usize| &censuses[place].wanted.name;
+        columns.extend(
+            having(&[Use::Number, Use::Operand]).filter(|&it| ![name(x), name(y)].contains(&name(it))),
+        );
+        Self { columns, ..Self::default() }
+    }
+
+    /// The `censuses` have just taken this part.
+    pub fn add(&mut self, part: &Part, censuses: &[Census]) {
+        if self.columns.is_empty() || self.found.is_some() {
+            return;
+        }
+        let (fresh, mut row) = (vec![Run::EMPTY; self.columns.len()], Vec::new());
+        if part.before == part.file.as_ref().map_or(0, |file| file.before) {
+            (self.above, self.heads) = (fresh.clone(), Vec::new());
+        }
+        for index in 0..part.rows {
+            row.clear();
+            row.extend(self.columns.iter().map(|&column| censuses[column].latest[index]));
+            let join =
+                |runs: &mut [Run]| runs.iter_mut().zip(&row).for_each(|(run, &number)| run.add(number));
+            if sums_up(&row, &self.above) {
+                self.found.get_or_insert_with(|| part.place(index));
+            }
+            join(&mut self.above);
+            for (place, head, below) in &mut self.heads {
+                join(below);
+                if sums_up(head, below) {
+                    self.found.get_or_insert_with(|| place.clone());
+                }
+            }
+            if self.heads.len() < HEADS {
+                self.heads.push((part.place(index), row.clone(), fresh.clone()));
+            }
+        }
+    }
+}
