@@ -6,6 +6,6 @@
 
 **Cause.** The names of folders have no types, and the reader takes them as it does a CSV file's cells (`open_one` in `crates/table/src/formats/many.rs`).
 
-**Fix.** None yet.
+**Fix.** A partition is text if pandas has noted that in the files. Without that note, a term with leading zeros is refused until it is declared a factor.
 
 **Test.** `tests/bugs/clients/a_partitions_codes_of_regions_become_a_trend.py`.

@@ -424,3 +424,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [Subtotals and unnamed totals are fitted as sites](bug-totals-by-arithmetic.md)
+- [A period gains or loses a time when the clock changes](bug-periods-at-a-change-of-the-clock.md)
+- [A fit's parameters go to the other pollutant or kind of sensor](bug-parameters-lose-their-labels.md)
+- [Formulas take other hours than the data has](bug-formulas-misread-times.md)
+- [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
+- [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)

@@ -69,7 +69,7 @@ class Part:
 
 
 class Case:
-    reading, period = {}, None
+    reading, commands = {}, {}
 
     def __init__(self, seed, index, folder):
         self.dice = dice = Dice(seed, index)

@@ -44,13 +44,13 @@ class Doors:
         flags += ["--lon-lat" if case.is_geographic else "--coordinates", ",".join(case.axes)] if case.names_axes else []
         flags += [f"--{name}={choice}" for name, choice in case.reading.items()]
         answer, commands = {}, {"loglik": ["loglik"], "means": ["predict", "--at", case.new.ways["shell"]]}
-        for name, command in (commands | ({"period": ["predict", *case.period]} if case.period else {})).items():
+        for name, command in (commands | case.commands).items():
             done = run_program(*command, *flags, env=self.environment)
             printed = json.loads(done.stdout or '{"error": {}}')
             if "error" in printed:
                 is_clear = printed["error"].get("code") == "invalid_input"
                 return answer | ({"refusal": printed["error"]["message"]} if is_clear else {"crash": done.stdout + done.stderr})
-            answer[name] = printed["loglik"] if name == "loglik" else printed["prediction"]["mean"]
+            answer[name] = printed["prediction"]["mean"] if name in ("means", "period") else printed.get("loglik", printed)
         return answer
 
     def python(self, case):

@@ -9,6 +9,7 @@ import pandas as pd
 
 from . import truth
 from .case import NEW, ROWS, Part
+from .maps import Map
 from .truth import Column, Dice
 
 CLOCKS = [None, "UTC", "Europe/Berlin", "Europe/Berlin", *(timezone(timedelta(hours=it)) for it in (1, -7, 5.5))]
@@ -17,7 +18,7 @@ UNUSED = [["7.02"], ["2,5", "3"], ["1", "0.25"], ["ok", ""], ["1.234", "1,234"]]
 
 
 class Export:
-    """To the doors it is a case like any other, with options for `reading` and a `period`."""
+    """To the doors it is a case like any other, with options for `reading` and further `commands` for the shell."""
 
     axes, system, intercept, names_axes, flags = ["x", "y"], None, True, False, ["--covariates", "height"]
     point = {"variance": 1.0, "range": 15.0, "smoothness": 0.5, "nugget": 0.1, "time_range": 0.5}
@@ -31,9 +32,10 @@ class Export:
             Part(self, name, dice.pick(["csv", "german", "zip", "xlsx", "parquet"]), None, None, None, None)
             for name in ("data", "new")
         )
-        # Workbooks have no zones. Summer time begins on 26 March.
+        # Workbooks have no zones. Summer time lasts from 26 March to 29 October.
         self.clock = None if self.data.holder == "xlsx" else dice.pick(CLOCKS)
-        start, self.step = dice.pick([("2023-03-25 21:00", "1h"), ("2023-07-13", "6h"), ("2023-01-13", "24h")])
+        hourly = dice.pick(["2023-03-25 21:00", "2023-10-28 22:00"])
+        start, self.step = dice.pick([(hourly, "1h"), ("2023-07-13", "6h"), ("2023-01-13", "24h")])
         self.times = pd.date_range(start, periods=9, freq=self.step, tz=self.clock)
         self.measured = self.times[: dice.pick([4, 7])]
         offsets = {it.utcoffset() for it in self.measured}
@@ -49,7 +51,10 @@ class Export:
         if "decimal" in self.reading and self.data.holder in ("csv", "zip") and self.rows["height"].max() < 1000:
             self.data.doubt("it has decimal points, and the option says commas")
         self._draw_period()
-        self.notes.append(f"reading {self.reading}, {self.period[0]}")
+        self.map = Map(dice, folder)
+        self.commands = {"period": ["predict", *self.period, "--at", folder / "place.parquet"]}
+        self.commands |= self.map.commands(*self.period, f"--set=height={self.rows['height'].iloc[-1]}")
+        self.notes.append(f"reading {self.reading}, {self.period}")
 
     def formula(self, _language):
         return "zinc ~ height"
@@ -67,9 +72,11 @@ class Export:
             rows.loc[3:8, "zinc"], rows.loc[9, "zinc"] = np.nan, -0.3
         return rows
 
-    def _doubt_the_clock(self, doors):
+    def _doubt_the_clock(self, doors, times):
         if self.is_clock_in_doubt:
             self.new.doubt("it names no zone, and the data has several offsets", doors)
+        elif self.clock == "Europe/Berlin" and any(f"{it:%F %H}" == "2023-10-29 02" for it in times):
+            self.new.doubt("it names no zone, and the clock shows it twice", doors)
 
     def _write(self, part, rows):
         dice, rows = self.dice, rows.reset_index(drop=True)
@@ -81,7 +88,11 @@ class Export:
             rows["day"] = rows["day"].dt.tz_convert(zone) if zone else rows["day"].dt.tz_localize(None)
             part.note(f"times in {zone}")
             if not zone:
-                self._doubt_the_clock(self.doors)
+                self._doubt_the_clock(self.doors, rows["day"].dropna())
+        if part.is_data and dice.chance(0.06):
+            part.doubt("a row of sums or means, without a name")
+            summary = rows.select_dtypes("number").agg(dice.pick(["sum", "mean"]))
+            rows = pd.concat([rows, rows[-1:].assign(**summary)], ignore_index=True)
         rows.insert(0, "station", [dice.pick(["S", ""] if part.is_data else ["S"])] * len(rows))
         rows["station"] += [str(101 + row) for row in rows.index]
         cells = dice.pick(UNUSED)
@@ -142,26 +153,36 @@ class Export:
         first, last = sorted(self.dice.pick(self.times) for _ in range(2))
         form = self.dice.pick(["%F", "%F %R", "%Y%m%d%H%M", "%FT%H", "%F %I %p", "%F %T%z"])
         if form != "%F %T%z":
-            self._doubt_the_clock(["shell"])
+            self._doubt_the_clock(["shell"], [first, last])
         around = pd.date_range(self.times[0] - pd.Timedelta(days=2), periods=200, freq=self.step)
         key = (lambda it: it.date()) if form == "%F" else (lambda it: it)
         self.days = [it for it in around if key(first) <= key(it) <= key(last)]
         self.rows[-1:][["x", "y", "height"]].to_parquet(self.folder / "place.parquet")
-        self.period = [f"--period={first:{form}},{last:{form}}", "--at", self.folder / "place.parquet"]
+        self.period = [f"--period={first:{form}},{last:{form}}"]
+        if form == "%F" and self.dice.chance(0.5):
+            self.days = [it for it in self.days if it.hour == 0]
+            self.period.append("--step=1")
+        elif self.dice.chance(0.3):
+            self.period.append(f"--step={pd.Timedelta(self.step) / pd.Timedelta(days=1):.6g}")
 
     def fault(self, door, answer):
         """What is wrong with a door's answer, if anything."""
         if "crash" in answer:
             return f"crashed: {answer['crash']}"
-        rows = pd.concat([self.rows, *(self.rows[-1:].assign(day=it) for it in self.days)], ignore_index=True)
+        cells = self.map.cells[self.axes].assign(**self.rows.iloc[-1][["height", "zinc"]])
+        places = pd.concat([self.rows[-1:], cells])
+        rows = pd.concat([self.rows, *(places.assign(day=it) for it in self.days)], ignore_index=True)
         is_old, is_given = rows.index < ROWS, rows.notna().all(axis=1).to_numpy()
         marks = {"time": Column("day", "number", (rows["day"] - self.times[0]) / pd.Timedelta(days=1))}
         sites, values, design = rows[self.axes].to_numpy(), rows["zinc"].to_numpy(), np.vander(rows["height"], 2)
         old, new = is_given & is_old, is_given & ~is_old
         loglik, means = truth.solve(sites, False, self.point, values, design, marks, old, new)
-        right = {"loglik": loglik, "means": means[ROWS : ROWS + NEW], "period": [means[ROWS + NEW :].mean()]}
+        in_period = means[ROWS + NEW :].reshape(len(self.days), -1).mean(axis=0)
+        right = {"loglik": loglik, "means": means[ROWS : ROWS + NEW], "period": in_period[:1]}
         for name in filter(answer.__contains__, right):
             found = np.array(answer[name], float)
             if found.shape != np.shape(right[name]) or not np.allclose(found, right[name], 1e-6, 1e-4, True):
                 return f"WRONG {name}: {found} for {right[name]}"
-        return f"refused: {answer['refusal']}" if "refusal" in answer and door not in self.may_refuse else None
+        if "refusal" in answer and door not in self.may_refuse and not self.map.explains(answer["refusal"]):
+            return f"refused: {answer['refusal']}"
+        return self.map.fault(answer, in_period[1:])

@@ -355,3 +355,29 @@ fn each_of_several_files_tells_its_own_decimal_mark_and_units() {
     assert_eq!(read(["x,y,value\nm,m,mW\n1,1,2\n", "x,y,value\nm,m,MW\n1,1,3\n"], None), None);
     assert_eq!(read([micrograms, "x,y,value\nm,m,mg/m3\n1,1,3\n"], None), None);
 }
+
+/// Few digits, grids, stations and planes are where a measurement is likeliest to equal a sum or a mean.
+#[test]
+fn no_measurement_is_taken_for_a_sum() {
+    let columns = [("x", Use::Coordinate), ("y", Use::Coordinate), ("value", Use::Number)];
+    for seed in 0..3000 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (across, up) = (random.random_range(2..9), random.random_range(2..9));
+        let (step, from) =
+            (*[1.0, 0.25, 1000.0, 1.0 / 7.0].choose(random).unwrap(), random.random_range(-3..2));
+        let mut cells = Vec::from_iter(0..across * up).repeat(random.random_range(1..4));
+        match random.random_range(0..3) {
+            0 => cells.shuffle(random),
+            1 => cells.sort_unstable(),
+            _ => {}
+        }
+        let (noise, mut text) = (*[1, 3, 30, 300].choose(random).unwrap(), "x,y,value\n".to_owned());
+        for cell in cells {
+            let [x, y] = [cell % across, cell / across].map(|it| f64::from(it + from));
+            let value = x + y + f64::from(random.random_range(0..noise)) / 10.0;
+            text += &format!("{},{},{value:.1}\n", x * step, y * step);
+        }
+        let outcome = read(text, &columns, Options { missing: vec!["none".into()], ..Options::default() });
+        assert!(outcome.is_ok(), "seed {seed}: {outcome:?}");
+    }
+}

@@ -6,8 +6,10 @@ import json
 
 import cholla
 import numpy as np
-from _maps_common import Findings, node, shell, sites, survey, unless_refused
+from _maps_common import Findings, accept_refusals, node, shell, sites, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("the fit has its pollutants in the order")
 
 FIXED = {"range": 15e3, "smoothness": 1.5, "nugget": 0.01, "nugget2": 9.0, "scale2": 10.0, "correlation": 0.7}
 
@@ -31,6 +33,8 @@ with node() as folder:
     fit = cholla.Model(data, ["pm", "no2"]).fit(fixed=FIXED)
     right = np.asarray(fit.predict(new).mean)
     assert np.allclose(in_shell("--value=pm,no2"), right) and np.allclose(in_python(["pm", "no2"]), right)
-    findings.means("shell", in_shell("--value=no2,pm"), right)
-    findings.means("Python", in_python(["no2", "pm"]), right)
+    findings.refusal("shell", in_shell("--value=no2,pm"))
+    findings.refusal("Python", in_python(["no2", "pm"]))
+    swapped = cholla.Model(data, ["no2", "pm"])
+    findings.refusal("as fixed", unless_refused(lambda: swapped.fit(fixed={**fit.parameters._asdict()})))
 verdict(findings.is_bug, findings.seen)

@@ -6,8 +6,10 @@ import cholla
 import geopandas
 import numpy as np
 import pandas as pd
-from _maps_common import PARAMETERS, UTM, Dense, Findings, node, r, survey, unless_refused
+from _maps_common import PARAMETERS, UTM, Dense, Findings, accept_refusals, node, r, survey, unless_refused
 from verdict import verdict
+
+accept_refusals("have several offsets")
 
 
 def note(first):
@@ -23,9 +25,9 @@ def note(first):
 
 
 with node() as folder:
-    findings = Findings(is_sound=True)
+    findings = Findings()
     note("2023-10-21")
     assert not findings.is_bug, findings.seen
-    findings = Findings()
+    findings = Findings(is_sound=False)
     note("2023-10-28")
 verdict(findings.is_bug, findings.seen)

@@ -5,9 +5,11 @@ So months become a trend where the CSV file has a factor, and hours are counted 
 
 import numpy as np
 import pandas as pd
-from _maps_common import FLAGS, Dense, Findings, node, shell, survey
+from _maps_common import FLAGS, Dense, Findings, accept_refusals, node, shell, survey
 from _read_by_all import assert_logliks, logliks
 from verdict import verdict
+
+accept_refusals("has the type pandas.period")
 
 
 def in_time(name):
@@ -15,7 +17,7 @@ def in_time(name):
     return found and found["loglik"]
 
 
-findings, nth = Findings(), np.arange(60)
+findings, nth = Findings(is_sound=False), np.arange(60)
 with node() as folder:
     months = pd.to_datetime(["2023-01-05", "2023-02-05", "2023-07-05"])[nth % 3].to_period("M")
     hours = pd.date_range("2023-01-01", periods=12, freq="h")[nth % 12].to_period("h")

@@ -32,7 +32,8 @@ def means(folder, path, new, covariate=None, **reading):
     printed = shell("predict", folder / path, *FLAGS, "--intercept", *flags, "--drop-missing", "--at", folder / new)
 
     def in_python():
-        return cholla.Model(folder / path, formula, reading=reading).predict(PARAMETERS, folder / new).mean
+        model = cholla.Model(folder / path, formula, reading=reading, drop_missing=True)
+        return model.predict(PARAMETERS, folder / new).mean
 
     return {
         "shell": printed and np.array(printed["prediction"]["mean"], float),

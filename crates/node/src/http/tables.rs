@@ -132,9 +132,8 @@ fn too_large(limit: &str) -> Error {
 }
 
 async fn reserve(app: &App, caller: &Caller, bytes: u64) -> Result<Reservation, Error> {
-    let busy = |_| {
-        Error::new(Code::Unavailable, format!("evaluations have the memory that {WHAT} takes; try again"))
-    };
+    let busy =
+        |_| Error::new(Code::Unavailable, format!("other work has the memory that {WHAT} takes; try again"));
     let reserved = timeout(PATIENCE, app.node.account.reserve(&caller.owner, bytes, WHAT));
     let reservation = reserved.await.map_err(busy)??;
     reservation.make_room().await;

@@ -197,6 +197,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     predictor.finish();
     session.tidy(&outcome).await;
     let (mut all, _) = outcome?;
+    if let Some(warning) = options.crs.and_then(geotiff::warning) {
+        super::output::note(format_args!("warning: {warning}"));
+        all.warnings.push(warning);
+    }
 
     let mut columns = columns(&mut all, options.draws.filter(|_| !is_reduced).map_or(0, usize::from));
     let regions = match regions {
