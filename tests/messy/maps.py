@@ -63,7 +63,7 @@ class Map:
                     return f"WRONG cells of the GeoTIFF: {raster.res} for {self.steps}"
                 if not np.allclose(found, means, 1e-6, 1e-4):
                     return f"WRONG GeoTIFF: {found} for {means}"
-                own, right = pyproj.CRS(raster.crs), pyproj.CRS.from_epsg(self.code)
+                own, right = pyproj.CRS(raster.crs), pyproj.CRS(rasterio.CRS.from_epsg(self.code))
                 if own.to_2d().name != right.to_2d().name:
                     return f"WRONG system of the GeoTIFF: {own.name} for EPSG:{self.code}, {right.name}"
         return None
