@@ -441,3 +441,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One link that drops full packets one way hangs evaluations](bug-one-way-mtu.md)
 - [A deleted dataset left its maps' variances on disk](bug-variances-outlast-their-dataset.md)
 - [A node with many files is slow to return](bug-slow-return.md)
+- [Subtotals and unnamed totals are fitted as sites](bug-totals-by-arithmetic.md)
+- [A period gains or loses a time when the clock changes](bug-periods-at-a-change-of-the-clock.md)
+- [A fit's parameters go to the other pollutant or kind of sensor](bug-parameters-lose-their-labels.md)
+- [Formulas take other hours than the data has](bug-formulas-misread-times.md)
+- [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
+- [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
