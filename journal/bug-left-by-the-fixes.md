@@ -16,6 +16,5 @@ Found by independent testing of those fixes, before their release. The cases are
 | A finished map was thrown away when the record was nearly full | Its file counted as a new dataset | mended: a run's result is exempt | `a_nearly_full_record_throws_a_finished_map_away` |
 
 Leads without a case: faults of +1,000 often leave a screening unfinished, with a warning. A panel's fit can take 56 evaluations where it took one, so a small `--max-evaluations` may end it unconverged.
-`fixed=fit.parameters._asdict()` loses the nuggets' labels. Python drops the square in `h*w*h`. R's `update()` takes a constant's present value. 
 Datasets left 8 MiB free, where the ledger's reserve wants 16, so a node that they had filled could not become a voter. They now also leave what the ledger lacks of that, within 5% of the disk (`room.rs` has the test).
-R's `update()` takes a constant's present value, as it does for `lm`. Datasets leave 8 MiB free, where the ledger's reserve wants 16.
+R's `update()` takes a constant's present value, as it does for `lm`.
