@@ -18,6 +18,7 @@ use tokio_util::sync::DropGuard;
 use transport::{Endpoint, Peer};
 
 use crate::context::Context;
+use crate::directory::Position;
 use crate::presence::Presence;
 use crate::route::{Router, answer_call};
 use crate::wire::{self, Request, Service};
@@ -132,6 +133,12 @@ impl Ledger {
     /// has one voter fewer to spare than it seems.
     pub fn is_taking_its_seat(&self) -> bool {
         seat::is_being_taken(&self.context)
+    }
+
+    /// Whether this node has started while one of the `voters` is missing, and so may be about to replace it. Until then
+    /// the cluster has one voter fewer to spare than it seems. Once this has been false, it stays so.
+    pub async fn may_replace_a_voter(&self, voters: &[std::net::SocketAddr]) -> bool {
+        seat::may_be_offered(&self.context, voters).await
     }
 
     /// What to tell a client while the node is not [`ready`](Self::ready).
@@ -250,7 +257,12 @@ impl Ledger {
 
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
-        self.condemned_among(among, self.has_read_folder()).await
+        let (mut condemned, or_unknown) = (Vec::new(), self.has_read_folder());
+        for some in among.chunks(MOST_DIGESTS) {
+            let query = Query::Condemned { among: some.to_vec(), or_unknown };
+            condemned.extend(expect!(self.read(query).await, Condemned)?);
+        }
+        Ok(condemned)
     }
 
     /// Until it has, the folder may hold a longer log than a recovery kept, and that log's files.
@@ -263,23 +275,37 @@ impl Ledger {
         self.context.store.lock().is_some()
     }
 
-    /// The same, without the files of which the record knows nothing.
-    pub async fn known_as_deleted(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
-        self.condemned_among(among, false).await
-    }
-
     /// How often the cluster has been recovered.
     pub fn recoveries(&self) -> u32 {
         self.context.directory.borrow().lineage.map_or(0, |lineage| lineage.recoveries())
     }
 
-    async fn condemned_among(&self, among: &[Digest], or_unknown: bool) -> Result<Vec<Digest>, Error> {
-        let mut condemned = Vec::new();
-        for some in among.chunks(MOST_DIGESTS) {
-            let query = Query::Condemned { among: some.to_vec(), or_unknown };
-            condemned.extend(expect!(self.read(query).await, Condemned)?);
-        }
-        Ok(condemned)
+    /// A position at or after all that was committed when this was called.
+    pub async fn position(&self) -> Result<Position, Error> {
+        let lineage = || self.context.directory.borrow().lineage;
+        let (before, index) = (lineage(), expect!(self.read(Query::Index).await, Index)?);
+        Ok(before.filter(|_| before == lineage()).ok_or(Error::Unavailable)?.position(index))
+    }
+
+    /// A position at or after all that a leader has told this node.
+    pub fn last_position(&self) -> Option<Position> {
+        let directory = self.context.directory.borrow();
+        Some(directory.lineage?.position(directory.witnessed))
+    }
+
+    /// Whether every recovery is known to have kept the log up to this `position`.
+    pub fn remembers(&self, position: Position) -> bool {
+        self.context.directory.borrow().lineage.is_some_and(|lineage| lineage.includes(position))
+    }
+
+    /// Whether a dataset exists only for loans, and goes with the last of them.
+    pub async fn is_lent(&self, id: DatasetId) -> Result<bool, Error> {
+        expect!(self.read(Query::IsLent(id)).await, Flag)
+    }
+
+    /// The files that were being uploaded where a recovered log ended. They may have been acknowledged after that.
+    pub async fn cut_off_uploads(&self) -> Result<Vec<Digest>, Error> {
+        expect!(self.read(Query::CutOffUploads).await, Condemned)
     }
 
     /// Records a dataset. The same file from the same owner is the same dataset.
@@ -406,7 +432,7 @@ impl Ledger {
         let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
         let leader_knows_the_format = || async {
             let leader = self.status(&nobody).await.ok()?.leader;
-            self.context.call(leader, Service::Proofs, &Command::KeepEveryFile, config.beat()).await.ok()
+            self.context.can_read(leader, &Command::KeepEveryFile, config.beat()).await.ok()
         };
         let in_vain = async {
             sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
@@ -688,6 +714,25 @@ impl Ledger {
     /// Notes it, unless it has been used for something else.
     pub async fn note_dismissal(&self, caller: &Caller, key: String, member: MemberId) -> Result<(), Error> {
         self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
+    }
+
+    /// Keeps any other try under this key from taking effect, unless one has. It does nothing amid an upgrade, since an
+    /// earlier leader would leave it unanswered.
+    pub async fn note_refusal(
+        &self,
+        caller: &Caller,
+        key: String,
+        refusal: record::Refusal,
+    ) -> Result<(), Error> {
+        let nobody = Caller { owner: String::new(), role: Role::Analyst };
+        let members = self.status(&nobody).await?.members;
+        if members.iter().any(|member| member.profile.build != self.config().profile.build) {
+            return Ok(());
+        }
+        match self.order(caller, Some(key), Order::NoteRefusal(refusal)).await {
+            Err(error) if error.is_outage() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Keeps deleted files on the disks for a backup that is about to copy the ledger.

@@ -1,4 +1,4 @@
-"""Two of 14 sensors read 1,000 too high. A screening must flag them, though the fit has taken them for a static field."""
+"""Two of 14 sensors read 1,000 too high. A screening must flag them, though the fit takes them for a static field."""
 
 import maps
 from _drawn_network import drawn

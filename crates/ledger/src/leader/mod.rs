@@ -10,6 +10,7 @@ mod detector;
 pub(crate) mod forgetting;
 mod pages;
 mod probing;
+mod receipts;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ mod zones;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use futures_util::FutureExt;
 use futures_util::future::{join_all, pending};
@@ -40,9 +41,10 @@ use self::detector::Detector;
 use self::pages::PageReader;
 pub use self::requests::LONGEST_PAGE;
 pub use self::upgrades::proofread;
+use crate::clock::time_of_day;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::raft::Proposal;
+use crate::raft::{LogId, Proposal};
 use crate::survey::{is_within_reach, knock};
 use crate::voter::Voter;
 
@@ -67,6 +69,10 @@ pub struct Office {
     history: Mutex<History>,
     /// The nodes that could not be taught the log, and when.
     benched: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// The last entry that this office has put in the receipt.
+    receipted: tokio::sync::Mutex<Option<LogId>>,
+    /// Whether each other build knows a format's rules.
+    known_formats: Mutex<BTreeMap<(String, u32), bool>>,
     ended: CancellationToken,
 }
 
@@ -117,6 +123,8 @@ impl Office {
             rates: Mutex::default(),
             history: Mutex::default(),
             benched: Mutex::default(),
+            receipted: tokio::sync::Mutex::default(),
+            known_formats: Mutex::default(),
             ended: CancellationToken::new(),
         }
     }
@@ -158,7 +166,7 @@ impl Office {
             () = self.watch_members() => {}
             () = self.inquire_after(predecessor.zip(last_beat)).then(|()| pending()) => {}
             () = self.keep_probing(predecessor) => {}
-            () = self.keep_calling_members() => {}
+            () = self.keep_calling_members(predecessor) => {}
             () = self.keep_admitting() => {}
             () = self.keep_voters() => {}
             () = self.keep_copies() => {}
@@ -180,13 +188,18 @@ impl Office {
         self.propose(Command::Admit(Vec::new())).await.map(drop)
     }
 
-    /// Nodes' times of day differ, so an office goes on from the record's time by its steady clock. Only a node that has
-    /// had no leader since it started reads the time of day, for nothing else says how long the cluster was down.
+    /// Nodes' times of day differ, so an office goes on from the record's time by its steady clock. A node that has had no
+    /// leader since it started goes on from [its note](crate::clock), or, if no work is being timed, from the time of day.
     fn stamp(&self) -> Stamp {
         let (first, taken) = self.clock.get_or_init(|| {
-            let of_day = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
             let (counted, has_counted) = (self.voter.record.now(), self.context.last_beat.lock().is_some());
-            (if has_counted { counted } else { counted.max(of_day) }, Instant::now())
+            let is_timing = self.voter.record.state().has_unfinished_evaluations();
+            let first = match (has_counted, is_timing) {
+                (true, _) => counted,
+                (false, true) => self.voter.reading_at_start.carried_forward(),
+                (false, false) => time_of_day(),
+            };
+            (first.max(counted), Instant::now())
         });
         first + taken.elapsed().as_millis() as u64
     }

@@ -22,14 +22,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::loans::Loans;
-pub use self::spares::Room;
 use self::spares::Spares;
+pub use self::spares::{Cellar, Room};
 use self::store::Store;
 use crate::protocol::{NoteOf, OrderOf};
 use crate::{
@@ -76,6 +76,8 @@ pub struct Engine<K: Kernel> {
     ownership: Ownership,
     limits: Limits,
     lanes: Vec<Lane<K::Graph>>,
+    /// The lane of the [accumulators](Graph::accumulators), if this node is alone.
+    accumulating: Option<usize>,
     chains: FxHashMap<Tile<K>, Chain<K>>,
     open_ranks: BTreeSet<u64>,
     to_plan: Queue<K>,
@@ -98,6 +100,9 @@ pub struct Engine<K: Kernel> {
 impl<K: Kernel> Engine<K> {
     /// Starts node `me`'s part of a graph. A node that the graph is not laid out for has none until it inherits one.
     pub fn new(graph: Arc<K::Graph>, me: Node, limits: Limits) -> Self {
+        let accumulators = if (me, graph.nodes()) == (0, 1) { graph.accumulators() } else { Vec::new() };
+        let early = FxHashSet::from_iter(accumulators.iter().copied());
+        let in_turn = || Lane::new(Box::new(graph.tiles(me).filter(move |tile| !early.contains(tile))));
         let mut engine = Self {
             me,
             ownership: Ownership::new(graph.nodes(), []),
@@ -105,7 +110,8 @@ impl<K: Kernel> Engine<K> {
             loans: Loans::new(me, graph.nodes(), limits.borrowing_reach),
             spares: Spares::default(),
             running: 0,
-            lanes: Vec::from_iter((me < graph.nodes()).then(|| Lane::new(graph.tiles(me)))),
+            lanes: Vec::from_iter((me < graph.nodes()).then(in_turn)),
+            accumulating: None,
             graph,
             chains: FxHashMap::default(),
             open_ranks: BTreeSet::new(),
@@ -119,6 +125,11 @@ impl<K: Kernel> Engine<K> {
             quiet_ticks: 0,
             is_frugal: false,
         };
+        if !accumulators.is_empty() {
+            let lane = *engine.accumulating.insert(engine.lanes.len());
+            engine.lanes.push(Lane::new(Box::new(std::iter::empty())));
+            accumulators.into_iter().for_each(|tile| engine.open(tile, lane));
+        }
         engine.advance();
         engine
     }
@@ -404,12 +415,17 @@ impl<K: Kernel> Engine<K> {
         };
         self.lanes[lane].open -= 1;
         self.open_ranks.remove(&self.graph.rank(tile));
+        if self.accumulating == Some(lane) {
+            for input in (0..chain.steps).flat_map(|step| self.graph.inputs(tile, step)) {
+                self.catalog.reduce(input, |summary| self.graph.remnant(summary));
+            }
+        }
         self.publish(tile, summary, data);
     }
 
     /// Stores one of this node's own tiles, and tells those who wait for it.
     fn publish(&mut self, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
-        if self.is_read_only_here(tile) && !self.saves_for_heirs(tile) {
+        if self.is_read_only_here(tile) && !self.save_for_heirs(tile, &summary, data.as_ref()) {
             self.store.free_after(tile, self.graph.last_reader(tile));
         }
         let until = self.graph.news_waits_until(tile);

@@ -104,6 +104,10 @@ pub enum Query {
         disk: DiskId,
         after: Option<Digest>,
     },
+    /// The files that were being uploaded where a recovered log ended, and have not been recorded since.
+    CutOffUploads,
+    /// Whether a dataset exists only for loans.
+    IsLent(DatasetId),
 }
 
 impl Query {
@@ -126,6 +130,8 @@ impl State {
     pub fn answer(&self, query: &Query, leader: SocketAddr) -> Outcome {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
+            Query::CutOffUploads => Reply::Condemned(self.cut_off_uploads.iter().copied().collect()),
+            Query::IsLent(id) => Reply::Flag(self.lent.contains_key(id)),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
                 Some(pages) => Reply::KeyPages(pages),
@@ -150,12 +156,11 @@ impl State {
                 Reply::Dataset(Dataset { parts, ..Dataset::default() })
             }
             Query::PartTargets(caller, id, part) => {
-                let targets = self.part_targets(*id, &self.own_upload(caller, *id)?.parts, *part);
+                let targets = self.part_targets(*id, &self.own_parts(caller, *id)?, *part);
                 Reply::Targets(targets.ok_or(Error::NotFound(Kind::Part))?, self.copies_required())
             }
             Query::Part(caller, id, part) => {
-                let hash =
-                    self.own_upload(caller, *id)?.parts.get(*part).ok_or(Error::NotFound(Kind::Part))?;
+                let hash = *self.own_parts(caller, *id)?.get(*part).ok_or(Error::NotFound(Kind::Part))?;
                 Reply::Datasets(hash.iter().map(|hash| self.show_file(hash)).collect())
             }
             Query::IsKept(hash) => Reply::Flag(self.files.get(hash).is_some_and(|file| file.needs_copies())),
@@ -278,6 +283,7 @@ impl State {
             Subject::Nothing => Reply::Done,
             Subject::AtWork => return Err(Error::WasAtWork),
             Subject::Missing(kind) => return Err(Error::NotFound(kind)),
+            Subject::Refused(refusal) => return Err(Error::WasRefused(refusal)),
             Subject::Fit(id) => Reply::Fit(self.show_fit(id)),
             Subject::Evaluation(place) => {
                 self.reference(place, false).unwrap_or_else(|| Reply::Evaluation(self.show_evaluation(place)))
