@@ -60,5 +60,8 @@ These are 40 fresh datasets a row, of 20 days and 160 rows. With the true covari
 
 In the last design the test had no power, so its large p-values said nothing. Test: `anova_misses_an_effect_of_the_day_in_degrees`.
 
+**Still open: the withheld p-values.** A fit with the days in its mean distorts the field, so we tried the covariance of a fit without them, in an F test by dense algebra. It rejected 1 of 60 flat datasets,
+but found an effect of 1.5 in none of 60: the field takes the effect over. `anova_withholds_a_plain_effect_of_the_day` is expected to fail.
+
 Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML, and some twice.
 Of the tester's plain effects, two in three get no p-value unless the range is fixed.

@@ -12,6 +12,9 @@ gives no gradient. Double-double still gives the value, but has no gradient of i
 So there is much to gain beyond the first refusals, and a bound on the range there would call a lesser point `converged`. Taking the constant out of the covariances would not be enough either,
 as the smoother of these fields grow in their slopes too. What is left to try is a gradient in double-double, at about six factorizations for each parameter.
 
+**Also tried:** a profile along the range, by fits that hold it. Case 7006:687 ends at a range of 40,000 widths. At a tenth of that, at 0.3 of it and at all of it, such fits converge, to 207.81, 207.89 and 207.97. At three times it they are refused again.
+So the profile rises by 0.16 for each tenfold, right up to the wall. The unconverged fit is within 0.002 of the best that was reached, and is right not to call that a peak.
+
 **What to do.** Put the trend in the mean, or fix the range.
 
 **Test.** `tests/bugs/fits/a_strong_trend_keeps_reml_from_converging.py`, which is expected to fail.

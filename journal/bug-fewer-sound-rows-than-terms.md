@@ -13,6 +13,9 @@ Of 160 drawn cases with up to six terms and a noise of 1e10 to 1e60, 128 had bee
 **Still open.** Those 16 have fewer sound rows than terms, and a noise of 1e60. A term's weights are doubles, so 1e-16 of it stays on the sound rows, which outweighs the others from about 1e40 on. Weights in double-double would
 move that to about 1e70, and would change the stored form. That was not tried.
 
+**Tried by hand:** setting what stays on the sound rows to exactly zero. With such a covariate, all four ways answer the open case, within 3e-13 of the exact solution for the original one.
+But that changes the data by a rounding which the bounds do not charge, and we have no proof that it is always harmless. So the program does not do it.
+
 **Tests.** `test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged` and `test_terms_may_rest_on_flagged_rows_alone` in `tests/test_unequal_noise.py`. The last case of the latter is expected to fail.
 
 Cost: the last digits change where a term rests on flagged rows, or where one or two rows have 1e-10 of the others' noise.

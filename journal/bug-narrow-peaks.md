@@ -18,8 +18,11 @@ The search among combinations reports it now and then, as in cases 60106902:11 a
 A dense profile there rises from -435.3 on the bound, at 0.00055, to -433.3 at 0.0001 and -432.7 at 0.00001. Pairs are not searched above 320 rows, where the approximation does not see far pairs, or for a `nested` fit.
 The test of isotropy puts all such peaks down to chance.
 
-**Tried in 000bd67b, and taken out.** The bound gave way up to a hundredfold while the likelihood rose, as [that of the smoothness](bug-least-smoothness.md) does. The open case then passed.
+**Tried in 000bd67b, and taken out.** The bound gave way up to a hundredfold while the likelihood rose, as [that of the smoothness](bug-least-smoothness.md) then did. The open case then passed.
 But of 16 such fits, six still had a peak over 0.1 higher, most at another angle. Two no longer converged, and so would lose the test of isotropy, which is what tells a user that the peak is one of chance.
+
+**Tried again,** with a wider bound from the start, which mended the smoothness. A start at a ratio of 0.00001 gives that bound. Of four fits of pure noise at 100 sites, three ended 1.6 to 2.6 higher, and two of those on the new bound.
+So the bound stays. Shuffled rows changed none of the four.
 
 **Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. `the_bound_on_the_ratio_hides_a_higher_peak` is expected to fail.
 
