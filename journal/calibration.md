@@ -59,6 +59,16 @@ From seed 60,000, with 100 networks of each shape, clean and with one planted fa
 | 40 x 365 | 86 | 0 | 0 of 2,982 | 1 |
 | 100 x 20 | 17 | 0 | 0 of 342 | 0 |
 
+## Again, on 3271aa3d
+
+That commit has [one bound for the smoothness](bug-least-smoothness.md) and the [mended screening](bug-faults-hide-each-other.md). All seeds are fresh.
+
+| Study | Seeds from | Result |
+|---|---|---|
+| 100 datasets of each of the 28 scenes | 950,000 | 140 of 2,800 true hypotheses were rejected, which is 5.0%, and 141 intervals missed: 101 too low and 40 too high. No scene had over 9 of either. One fit of `shift_skewed_4_few` gave no test |
+| 225 `network` panels and 75 `separable` ones | 940,000 | All converged, and none as drawn was over 0.1 below another. But one shuffled fit was [0.9 too low](bug-rough-peak-of-a-panel.md) |
+| 100 screenings of each shape | 930,000 | 109 of 1,840,000 sound rows were flagged, where 117 are due, and no sound stretch. None of 4,488 faulty rows was missed, one was flagged beside them, and all settled |
+
 ## What is left
 
 - Under a model that is a little off, one of 45 screenings missed a fault that had most of a short series. Its predictions there were 7 standard errors from the sound values.

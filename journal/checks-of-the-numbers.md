@@ -139,4 +139,4 @@ On 3b2dd228, one generation of the search on rings of up to 40,000 sites found n
 |---|---|---|
 | A variance that was 5e-5 of itself too small, at a smoothness of 0.18 | Maps from 700 and 4,000 sites on 7ef64d60, at old sites and one rounding beside them, against dense solutions | None was too small. That one rounding changes the exact variance by up to 7e-4 of itself, which is enough to explain it |
 | A mean 0.25 standard errors off, with values 1,000 times too large | A map from 9,000 sites on 3271aa3d, against a dense solution | It was off by 0.0007 standard errors, and by 3e-9 with ordinary values. That is 0.014 of its bound, which grows with the values too. No promise is broken |
-| A gradient's bound is no theorem | `test_gradient.py` on 3271aa3d, with the seed 771203 | No error that was compared was above 0.06 of its bound. The richer cases ended at the `KeyError` above. We did not try a proof |
+| A gradient's bound is no theorem | `test_gradient.py` on 3271aa3d, with the seed 771203 | None of 53 errors was above 0.06 of its bound, but the largest bound was a useless 34,000. The richer cases ended at the `KeyError` above. We did not try a proof |
