@@ -193,7 +193,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A ratio on its bound had a tiny standard error, and the angle had none](bug-error-of-a-ratio-on-its-bound.md)
 - [The least range hid the maximum of a nested model in space and time](bug-least-range-in-spacetime.md)
 - [A fit ended on the least smoothness, below a higher point](bug-least-smoothness.md)
-- [A test of `nugget=0` was withheld (open)](bug-hypothesis-out-of-reach.md)
+- [A test of `nugget=0` was withheld](bug-hypothesis-out-of-reach.md)
+- [A weak panel converged on a very rough field, below a smooth one](bug-rough-peak-of-a-panel.md)
 
 ### Files and formulas
 
@@ -417,6 +418,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
 - [Faulty sensors hid each other, and gross faults left a screening unfinished](bug-faults-hide-each-other.md)
 - [A screening gave too small a variance beside a fault](bug-variance-beside-a-fault.md)
+- [A site that is far from all others is left out badly](bug-far-sites-left-out.md) (open)
 - [A small panel's second starts used up its limit of evaluations](bug-second-starts-use-up-the-limit.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)

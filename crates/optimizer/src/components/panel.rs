@@ -5,6 +5,7 @@ use covariance::{Extension, Irregularity, MAX_STATIONS, Model, Role, Search, Too
 use geometry::{MarkedSites, Panel};
 
 use super::Component;
+use super::seeds::reaching;
 use crate::scales::Scales;
 
 /// The first guess at each further variance, as a share of the values' mean square.
@@ -18,6 +19,8 @@ const LEAST_OFFSET: f64 = 0.01;
 const POORLY_KNOWN: f64 = 0.5;
 /// A term that is tried again takes this share of each variance that may have stood in for it.
 const TAKEN_BACK: f64 = 0.3;
+/// A field with a smoothness below the first of these is tried again with the second.
+const ROUGH: (f64, f64) = (0.2, 2.5);
 
 /// Refuses a panel that no evaluation would take.
 pub fn check(model: &Model, marked: &MarkedSites) -> Result<(), Error> {
@@ -72,10 +75,14 @@ impl Component for Fields {
                 .into_iter()
                 .map(move |range| base.with(name, range))
         };
+        // A very rough field is mostly a nugget, and no other range leads back from there to a smooth one.
+        let is_rough = error("smoothness").and(peak.value("smoothness")).is_some_and(|it| it < ROUGH.0);
+        let smooth = is_rough.then(|| reaching(base.with("smoothness", ROUGH.1), "", scales.diameter / 2.0));
         along
             .into_iter()
             .filter(|it| error(it.0).is_some_and(|error| error > 2.0 * POORLY_KNOWN))
             .flat_map(starts)
+            .chain(smooth)
             .collect()
     }
 }
