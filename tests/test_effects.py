@@ -145,6 +145,32 @@ def test_whole_sites_are_left_out_with_their_effects(cluster, model, method):
     assert_sites_are_left_out(cluster, model[0], model[2] | METHODS[method] | {"nodes": 2}, 1e-3)
 
 
+def with_a_far_site(column, size):
+    dense, _, fields = case({"time"}, MEAN, 0.5)
+    data = dense.data.copy()
+    data.loc[data.x == data.x.iloc[0], column] += size
+    return Mixed(data, dense.parameters, MEAN), fields | METHODS["multiscale"] | {"leave_sites_out": True}
+
+
+def left_out_as_it_is(cluster, dense, fields):
+    dataset = cluster.request("POST", "/v1/datasets?missing=none", dense.data.to_csv(index=False).encode())["id"]
+    return cluster.evaluate(cluster.new_fit(dataset), dense.parameters, **fields)["prediction"]
+
+
+def test_a_site_that_may_leak_into_its_own_predictions_is_announced(cluster):
+    assert "warnings" not in left_out_as_it_is(cluster, *with_a_far_site("value", 1e3))
+    assert "its own site's predictions" in left_out_as_it_is(cluster, *with_a_far_site("value", 1e8))["warnings"][0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-far-sites-left-out.md")
+@pytest.mark.parametrize("column, size", [("value", 1e8), ("height", 1e5)])
+def test_a_site_that_is_far_from_the_others_is_left_out_as_well(cluster, column, size):
+    dense, fields = with_a_far_site(column, size)
+    rows = rows_of(cluster, left_out_as_it_is(cluster, dense, fields))
+    means, variances = dense.leave_out(dense.data.x.to_numpy())
+    assert (abs(rows["mean"] - means) / variances**0.5).max() < 0.1 and abs(rows.variance / variances - 1).max() < 0.01
+
+
 @pytest.mark.parametrize("mean", [None, MEAN])
 @pytest.mark.parametrize("features", [{"time"}, {"time", "replicate"}, {"replicate", "noise"}, set()], ids=range(4))
 def test_whole_sites_are_left_out_of_a_model_without_effects(cluster, features, mean):

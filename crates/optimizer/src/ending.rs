@@ -20,11 +20,14 @@ use super::{Estimate, Leads, TOLERANCE};
 const MOST_FOR_A_TEST: usize = 300;
 /// A maximum under a hypothesis that is this far above the fit's shows that the fit found a lesser peak.
 const HIGHER_PEAK: f64 = 0.01;
+/// A nearer hypothesis gives only a bound on the p-value. That is reported if it is below this.
+const DECISIVE: f64 = 1e-3;
 
 /// Below this ratio, a turn of one degree moves a site that is one long range away by about a short range.
 const NARROW: f64 = 0.02;
 
 const NOT_CONVERGED: &str = "the search had not converged; start another from these estimates";
+const OUT_OF_REACH: &str = "the best model with the tested nugget could not be evaluated";
 const DOUBTFUL: &str =
     "the data hardly tell a field from none, so its peak may be one of chance; the p-value allows for that";
 
@@ -66,6 +69,8 @@ struct Test {
     hypothesis: Hypothesis,
     peaks: Peaks,
     score: Option<Result<Score, Error>>,
+    /// How high the climbs under the user's hypothesis got, if a [nearer](Hypothesis::nearer) one has replaced it.
+    reached: f64,
 }
 
 impl Test {
@@ -168,7 +173,7 @@ impl Ending {
                 let climb = |start: &Model| Climb::from(start, hypothesis.space.clone(), TOLERANCE);
                 let mut peaks = Peaks::new(climb(&best.value.model));
                 leads.under[nth].iter().for_each(|lead| peaks.add(climb(&space.guess.with_values(lead))));
-                Test { hypothesis, peaks, score: None }
+                Test { hypothesis, peaks, score: None, reached: f64::NEG_INFINITY }
             });
         }
     }
@@ -211,6 +216,15 @@ impl Ending {
             Errand::Test(_, climb) => {
                 test.peaks.tell(climb, outcome);
                 test.peaks.try_again(scales);
+                let (top, peak) = (test.peaks.highest(), &self.best.value.model);
+                let is_walled = matches!(top.next(), Next::Stuck) && !top.refusals().is_empty();
+                if is_walled
+                    && test.wanted(nth).is_empty()
+                    && let Some(hypothesis) = test.hypothesis.nearer(peak, scales)
+                {
+                    let peaks = Peaks::new(Climb::from(peak, hypothesis.space.clone(), TOLERANCE));
+                    *test = Test { reached: top.height(), hypothesis, peaks, score: None };
+                }
             }
             _ => test.score = Some(outcome.map(|value| test.hypothesis.score(value, &self.space))),
         }
@@ -337,23 +351,29 @@ impl Ending {
 
     /// Nothing unless the test with this number has all that it needs.
     fn ratio_test(&self, nth: usize) -> Option<(RatioTest, Option<&'static str>)> {
-        let Test { hypothesis, peaks, score } = self.tests[nth].as_ref()?;
+        let Test { hypothesis, peaks, score, reached } = self.tests[nth].as_ref()?;
         let under = (&peaks.summit()?.best()?.value, score.clone().transpose().ok()?);
+        let stands_in = |test: &RatioTest| test.p_value < DECISIVE && under.0.loglik > *reached;
         Some(hypothesis.test(under, &self.best, &self.space, self.isotropy))
+            .filter(|it| !hypothesis.is_nearer || stands_in(&it.0))
     }
 
     fn test(&self, warnings: &mut Vec<String>) -> Option<RatioTest> {
-        let Test { hypothesis, peaks, score } = self.tests[0].as_ref()?;
+        let Test { hypothesis, peaks, score, .. } = self.tests[0].as_ref()?;
         let Some((test, doubt)) = self.ratio_test(0) else {
             let refusal =
                 score.as_ref().and_then(|it| it.as_ref().err()).or(peaks.highest().refusals().last());
-            let why = refusal.map(|error| format!(": {error}")).unwrap_or_default();
+            let why = refusal.map(Error::to_string).or(hypothesis.is_nearer.then(|| OUT_OF_REACH.into()));
+            let why = why.map(|why| format!(": {why}")).unwrap_or_default();
             warnings
                 .push(format!("there is no test, as the maximum under its hypothesis was not found{why}"));
             return None;
         };
         warnings.extend(hypothesis.warning(&peaks.highest().best()?.value.model, &self.best.value.model));
         warnings.extend(doubt.map(Into::into));
+        warnings.extend(hypothesis.is_nearer.then(|| {
+            format!("{OUT_OF_REACH}; the test is that of a nugget a little nearer to the estimate, which is rejected too")
+        }));
         warnings.extend(hypothesis.has_doubtful_field.then(|| DOUBTFUL.into()));
         Some(test)
     }

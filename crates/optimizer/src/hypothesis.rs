@@ -29,6 +29,8 @@ const NO_EVIDENCE: f64 = 0.5;
 const SCORED_RATIO: f64 = 0.999;
 /// How far a parameter that is not tested may move to explain a slope, in the space's coordinates.
 const NUISANCE_RADIUS: f64 = 1.5;
+/// A tested nugget that is out of reach is moved this share of the way to the estimate.
+const NEARER: f64 = 0.1;
 
 const BY_CHANCE: &str = "few pairs of sites show the anisotropy, so the likelihood has peaks of chance; the p-value \
                          allows for them, and is larger than the statistic alone would make it";
@@ -50,6 +52,8 @@ pub struct Hypothesis {
     short_range: f64,
     /// Whether the fit has a [doubtful](super::Doubtful) field.
     pub has_doubtful_field: bool,
+    /// Whether its models are those of a [nearer](Self::nearer) hypothesis.
+    pub is_nearer: bool,
 }
 
 /// What the likelihood's slope and information say of the ratio and the angle, at the maximum under a hypothesis.
@@ -118,7 +122,19 @@ impl Hypothesis {
             least_variance,
             short_range,
             has_doubtful_field: false,
+            is_nearer: false,
         })
+    }
+
+    /// What stands in for it if its nugget is too small to evaluate: the same with a nugget nearer to that of the `peak`. The
+    /// profile likelihood falls on the way from there, as any interval assumes, so the true statistic is larger.
+    pub fn nearer(&self, peak: &Model, scales: &Scales) -> Option<Self> {
+        let tested = self.tested.get("nugget").filter(|&it| it < peak.nugget() && !self.is_nearer)?;
+        let nugget = tested + NEARER * (peak.nugget() - tested);
+        let fixed =
+            self.held.fixed.iter().map(|(name, value)| (name, if name == "nugget" { nugget } else { value }));
+        let held = Optimize { fixed: fixed.collect(), ..self.held.clone() };
+        Some(Self { space: Space::new(scales, &held).ok()?, held, is_nearer: true, ..self.clone() })
     }
 
     /// Where its [`Score`] is to be taken, given the estimate `under` it. Nowhere unless it is of the ratio or the angle.
@@ -191,7 +207,7 @@ impl Hypothesis {
             degrees_of_freedom: degrees as u64,
             p_value: doubt.map_or(plain, |doubt| doubt.0),
             mixture: is_mixture,
-            conservative: is_conservative || doubt.is_some(),
+            conservative: is_conservative || doubt.is_some() || self.is_nearer,
         };
         (test, doubt.map(|doubt| doubt.1))
     }
