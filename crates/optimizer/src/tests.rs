@@ -266,6 +266,24 @@ fn a_fit_goes_on_from_a_hypothesis_that_beats_it() {
 }
 
 #[test]
+fn the_threads_of_a_warm_start_are_stopped_by_its_watch() {
+    use tile::watch;
+
+    struct OnlyOn(std::thread::ThreadId);
+
+    impl watch::Watch for OnlyOn {
+        fn allows(&self, _: u64) -> bool {
+            std::thread::current().id() == self.0
+        }
+    }
+    let data = Problem::new(1.0);
+    let search = data.search(&Optimize::default());
+    let start = || search.warm_start(data.read(&search), (2, Arc::new(())), &Default::default());
+    let here = Arc::new(OnlyOn(std::thread::current().id()));
+    assert!(watch::unless_outgrown(|| watch::under(Some(here), start)).is_none());
+}
+
+#[test]
 fn a_rival_that_is_higher_wins_unless_the_budget_ends_first() {
     let data = Problem::new(1.0);
     let leads = Some(Leads { rivals: vec![vec![1.0, 2.0, 0.3, 1.0]], ..Leads::default() });
