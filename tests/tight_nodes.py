@@ -125,7 +125,7 @@ class Draw:
         x, y, z = rng.random((3, stations))[:, station] ** (1 + seed % 2)
         columns = {"lon": 0.01 * x, "lat": 0.01 * y} if self.space == "sphere" else {"x": x, "y": y}
         columns |= {"z": z} if self.space == "solid" else {}
-        columns |= {"time": hour, "group": station % self.levels, "copy": station % 3, "kind": station % 2}
+        columns |= {"time": hour, "group": station % self.levels, "copy": station % 3, "kind": 1 + station % 2}
         columns |= {name: rng.random(len(x)) for name in self.terms} | {"noise": 0.1 * rng.random(len(x))}
         columns["value"] = np.exp(0.5 * np.sin(6 * x + hour / 3) * np.cos(5 * y) + 0.3 * rng.standard_normal(len(x)))
         is_kept = rng.random(len(x)) >= gaps
@@ -184,7 +184,7 @@ class Draw:
         if "map" in self.kind:
             fields["predict_at"] = cluster.upload(self.new_sites)
         elif self.targets:
-            names = {"x", "y", "z", "lon", "lat", *self.terms, self.model.get("replicate"), self.model.get("effects")}
+            names = {"x", "y", "z", "lon", "lat", *self.terms, *self.model.values()}
             names |= {"time"} if "time_range" in self.parameters else set()
             listed = self.table(self.seed + 1, self.targets, 1)
             fields["predict"] = {name: column.tolist() for name, column in listed.items() if name in names}
