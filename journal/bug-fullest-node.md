@@ -25,6 +25,7 @@ It asks for 603 machines of 4 GiB, not 404.
 - **The full size was not run again,** so no number of machines is known to answer a hundred million sites.
 - The second row is the likeliest cause there. A cell of the top levels has up to a million sites, and the waits in those runs were for near pairs. We did not trace the rings, so that is not shown.
   The cure would be to send each node the moments that its bands' pairs read (`multiscale/src/reach.rs`).
-- So a node at a border between replicates still holds more than the others.
+- So a node at a border between replicates still holds more than the others. A size that a test could afford does not show it:
+  with 240,000 sites in three replicates on ten nodes, the fullest had 549 MiB and the median 484, against 428 and 400 without replicates.
 
 **Test.** `tests/test_plan.py` has the clusters that failed, and the one that held ten million sites.

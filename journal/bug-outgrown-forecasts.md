@@ -21,7 +21,12 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 ## What is open
 
 - Two kinds of thread have no watch: those that make records of a stored form for other members, and the tasks that add up sums. The first also start before the run's reservation has come.
+  To make them wait for it could deadlock overlapping gangs. At 130 bytes a row they take under a twentieth of what the ledger has admitted the run with, and [no search](tight-nodes.md) has shown harm.
 - The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
 - A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
-- Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that.
-- A run keeps its memory for as long as it takes, unless there is a quota of seconds. Small writes to the ledger have no share.
+- Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
+  For a model in time we looked at what is lacking, and wrote no code. The stored form has no column of times, no extent in time (`Extent::of_unseen`), and no merging by time. The others need algorithms that work by pieces.
+  The case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
+- A run keeps its memory for as long as it takes, unless there is a quota of seconds. We weighed recalling it after a grace that doubles, as a search is, and wrote no code.
+  A run that fills its nodes has nowhere to save its tiles, so each recall would throw all its work away. The case is `tests/bugs/memory/a_long_run_keeps_anothers_evaluation_from_memory.py`.
+- Small writes to the ledger have no share.
