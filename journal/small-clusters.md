@@ -37,11 +37,17 @@ any nodes silent or moved; any retired ones emptied or taken by a stranger; and 
 | 4 | 2 | 8,925,176 | 1,807,637 | 602,769 | 192 | yes |
 | 5 | 1 | 11,967,068 | 2,556,190 | 297,422 | 0 | yes |
 | 4 | 3 | 125,166,721 | 25,648,461 | 8,852,335 | 7,768 | no |
+| 5 | 2 | 518,562,905 | 111,819,673 | 16,289,353 | 5,762 | no |
 
 It caught three planted faults: a pair that needs no third log, a gate that ignores that log, and a moved log that counts before it is copied. It missed two. One was a third log that vouches for any number of voters, which denied nothing on four nodes.
 The other was a receipt that is not compared with the log. That takes two bad disks to show, as `tests/cluster/small.rs` has.
 
 It has one term, so it says nothing of votes. `seat/tests.rs` and `tests/cluster/fences.rs` test those.
+
+## Under load
+
+At 31a76779 the checker kept 24 of 24 promises in two runs of its faults of disks and restarts (`--wide-sites 2000`): seed 7231 on three nodes (48 faults, 9,786 results), and seed 7251 on five that grew from one (56, 13,325).
+It has no fault that moves a folder or puts a stranger at an address.
 
 ## Where waiting is the only safe answer
 

@@ -171,12 +171,6 @@ async fn remember(context: &Context, store: &Store) {
             if kept.disk.is_none() {
                 writes.push(Write::Disk(context.disk));
             }
-            // A folder that has moved speaks for its former address only until it has a part at this one.
-            let has_arrived =
-                kept.address.is_none() || context.is_led() || current.voters.contains(&context.address);
-            if has_arrived && kept.address != Some(context.address) {
-                writes.push(Write::Address(context.address));
-            }
             if kept.objector != objector {
                 writes.push(Write::Objector(objector));
             }

@@ -35,17 +35,33 @@ pub async fn vacate(seat: SocketAddr, seeds: Vec<SocketAddr>, endpoint: Endpoint
     }
 }
 
-/// While no leader answers a node whose folder has voted at another address, it tells the voters where that folder is.
+/// Keeps the folder's address on disk. While no leader answers a node whose folder has voted at another address, it tells
+/// the voters where that folder is. Returns if the disk fails.
 pub async fn keep_announcing(context: &Context, store: &Store) {
     loop {
+        if should_note_address(context, store).await
+            && store.write(vec![Write::Address(context.address)]).await.is_err()
+        {
+            return;
+        }
         match former_seat(context, store) {
             Some(seat) => {
                 let notice = Question::Vacated { seat, moved_to: Some(context.address) };
                 tell(context, &context.contacts(), &notice).await;
             }
-            None => tokio::time::sleep(context.config.beat()).await,
+            None => tokio::time::sleep(context.config.tick()).await,
         }
     }
+}
+
+/// A folder that has moved keeps its former address until that has lost its seat, or another node has taken it.
+async fn should_note_address(context: &Context, store: &Store) -> bool {
+    let Some(former) = store.contents().address else { return true };
+    let voters = context.directory.borrow().voters.clone();
+    let is_taken = async { ask(context, former, &Question::Knock).await.is_some() };
+    former != context.address
+        && (voters.contains(&context.address)
+            || (context.is_led() && (!voters.contains(&former) || is_taken.await)))
 }
 
 /// The voter that this node's folder was before it moved. A folder at a voter's address speaks for that voter alone.

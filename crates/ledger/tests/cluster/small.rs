@@ -49,7 +49,8 @@ fn a_third_node_that_has_voted_since_vouches_for_no_old_copy() {
 /// Node 0 lags, and node 1 has gone back, so only the folder that has moved from node 2 to node 3 has the results.
 #[test]
 fn a_moved_folder_hands_over_what_only_it_has() {
-    let mut cluster = Cluster::with(3, 3, |config| config.snapshot_every = 8192);
+    let mut cluster =
+        Cluster::with(3, 3, |config| (config.snapshot_every, config.failure_timeout) = (8192, PATIENT));
     let fit = cluster.fit(None);
     cluster.kill(&[0, 1, 2]);
     let old = [0, 1].map(|node| fs::read(cluster.store(node)).unwrap());
@@ -65,6 +66,12 @@ fn a_moved_folder_hands_over_what_only_it_has() {
     }
     cluster.assert_awaits(2);
     cluster.start(3);
+    cluster.assert_saved(fit, 3);
+    // The old address still has its seat.
+    cluster.on(3, async |ledger| ledger.ready().await);
+    std::thread::sleep(TIMEOUT / 2);
+    cluster.kill(&[0, 1, 3]);
+    [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
     cluster.assert_saved(fit, 3);
     assert_eq!(cluster.settle().voters, cluster.addresses(&[0, 1, 3]));
 }
