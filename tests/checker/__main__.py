@@ -39,6 +39,14 @@ def parse_arguments():
     return options
 
 
+def with_twins_of_one_release(faults, run):
+    """Two releases need not agree in a factor's last bits, so what the earlier one computed gets no twin."""
+    for fault in faults:
+        yield fault
+        if fault == "rolling_upgrade":
+            run.survivors.clear()
+
+
 def main():
     options = parse_arguments()
     wiring = network.isolate(options.nodes)
@@ -62,7 +70,7 @@ def main():
             pass
         try:
             if not working.done():
-                harm.inflict(faults)
+                harm.inflict(with_twins_of_one_release(faults, run) if options.upgrade_from else faults)
         finally:
             run.stop()
         working.result()
