@@ -12,3 +12,15 @@ Found by independent testing of the operator's tools and of the journal's suspic
 | Amid that upgrade, a repeated upload of doubles was a `conflict` | A dataset is the hash of its text, and 555d46dc changed the printer | None for 3b9f3e80: to go back would do the same to 555d46dc's uploads. The case holds every later release to that one's identities | `an_upgrade_in_turn_refuses_a_repeated_upload_of_doubles` |
 
 Cost: collecting a fit whose data was spelled otherwise downloads that data once.
+
+## Upgrades in turn, under load
+
+`scripts/test-upgrade`, with seed 1 and seven nodes, to 74989b87. Every node handed over with status 0.
+
+| From | Exchanges | Saved | Promises kept |
+|---|---|---|---|
+| 555d46dc | 14,861 | 3,449 | 24 of 24 |
+| 7ef64d60 | 11,786 | 2,626 | 24 of 24 |
+
+A run before these broke `exactly_once`: two multiscale factors of 555d46dc had twins that the new release computed. Those releases' checksums differ without any fault,
+and their log-likelihoods by 1e-13. So with `--upgrade-from`, only what is computed after the upgrade gets a twin.
