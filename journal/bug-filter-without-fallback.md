@@ -8,6 +8,11 @@
 
 **Test.** `tests/bugs/numbers/the_filter_refuses_a_panel_that_another_method_answers.py`.
 
+## The fallback was priced on a guess
+
+Independent testing of the numerics found 600 stations at 30 times refused as `too_large` on a node where `--method kronecker` answers. The filter keeps its guess of a panel's size if that covers the truth, and in that guess a third of the panel is gaps, which cost the fallback much memory.
+It now gets the counted size. The test is `tests/bugs/numbers/the_filters_fallback_is_too_large_for_a_guessed_panel.py`.
+
 ## Still open
 
 A smooth panel with next to no nugget is refused by both methods. We tried three with the fallback, of 20 and 100 stations and nuggets from 1e-9 to 1e-6, and the filter's bounds of 7e-7 to 4e-5 stood.

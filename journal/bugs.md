@@ -424,3 +424,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [One wrong height got a layer of sites refused](bug-wrong-height.md)

@@ -5,7 +5,7 @@
 
 Each seed gives a layout, perhaps some remote sites, a plain Matérn model and values from it. An evaluation that falls
 back on another method, is refused, or has to be cancelled is a failure. `--seed S --count 1` repeats one, given the
-same `--sites`. tests/search.py is the search for wrong numbers.
+same `--sites` and `--layer`. tests/search.py is the search for wrong numbers.
 """
 
 import argparse
@@ -108,14 +108,23 @@ def on_the_sphere(rng, points):
     return {"lon": np.degrees(np.arctan2(y, x)), "lat": np.degrees(np.arcsin(z))}, EARTH_KM * np.column_stack([x, y, z])
 
 
+def across_a_layer(rng, n, spacing):
+    """Heights that span less than the sites' spacing. A few may be in the wrong unit, or a code for a gap."""
+    heights = spacing * between(rng, 0.02, 1) * rng.random(n)
+    mistyped = rng.integers(n, size=rng.integers(4))
+    heights[mistyped] *= rng.choice([1e3, -1e4, 1e6], len(mistyped))
+    return heights
+
+
 @dataclasses.dataclass
 class Layout:
     name: str
     table: pd.DataFrame
     point: dict
+    options: dict = dataclasses.field(default_factory=dict)
 
     @classmethod
-    def drawn(cls, seed, sites, remote=None):
+    def drawn(cls, seed, sites, remote=None, layer=None):
         rng = np.random.default_rng(seed)
         n = round(between(rng, *sites))
         main = rng.choice([square, grid, islands, towns, towns, coast, roads])
@@ -124,28 +133,34 @@ class Layout:
         moved = remote(rng, points)
         points[: len(moved)] = moved
         columns = {"x": points[:, 0], "y": points[:, 1]}
-        if rng.random() < 1 / 3:
+        if rng.random() < 1 / 3 and not layer:
             columns, points = on_the_sphere(rng, points)
         spacing = np.median(KDTree(points).query(points[-1000:], 17)[0][:, -1]) / 2
         smoothness, nugget = rng.choice([0.5, 0.8, 1.0, 1.5]), between(rng, 0.01, 0.5)
         scale = spacing * between(rng, 0.5, 100)
+        if layer:
+            columns[layer] = across_a_layer(rng, n, spacing)
+            points = np.column_stack([points, columns[layer]])
         frequencies = rng.standard_normal((WAVES, points.shape[1])) / np.sqrt(rng.chisquare(2 * smoothness, (WAVES, 1)))
         field = sum(np.cos(points @ frequency / scale + rng.uniform(0, 2 * np.pi)) for frequency in frequencies)
         # In these units the log-likelihood is far from zero, where no relative bound could be kept.
         values = 10 * (np.sqrt(2 / WAVES) * field + np.sqrt(nugget) * rng.standard_normal(n))
         name = (
-            f"{n} sites, {main.__name__} and {remote.__name__}, {'sphere' if 'lon' in columns else 'plane'},"
+            f"{n} sites, {main.__name__} and {remote.__name__}, {' '.join(columns)},"
             f" range {scale / spacing:.2g} spacings, smoothness {smoothness}, nugget {nugget:.2g}"
         )
         point = {"variance": 100, "range": scale, "smoothness": smoothness, "nugget": 100 * nugget}
-        return cls(name, pd.DataFrame(columns | {"value": values}), point)
+        table = pd.DataFrame(columns | {"value": values})
+        if layer == "time":
+            return cls(name, table, point | {"time_range": scale}, {"covariance": "spacetime"})
+        return cls(name, table, point)
 
 
 def outcome(cluster, layout):
     """`answered` or how it failed, and the evaluation. A fallback is not waited for."""
     dataset = cluster.upload(layout.table.to_csv(index=False))
     fit = cluster.new_fit(dataset)
-    seq, failure = cluster.submit(fit, layout.point), None
+    seq, failure = cluster.submit(fit, layout.point, **layout.options), None
     deadline = time.monotonic() + MOST_SECONDS_A_SITE * len(layout.table)
     while cluster.request("GET", f"/v1/fits/{fit}/evaluations/{seq}?wait=1")["state"] not in ("saved", "failed"):
         runs = cluster.request("GET", "/v1/runs")["runs"]
@@ -168,6 +183,7 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbits(32), help="that of the first layout")
     parser.add_argument("--count", type=int, default=20)
     parser.add_argument("--sites", type=int, nargs=2, default=[20_000, 400_000], metavar=("FEWEST", "MOST"))
+    parser.add_argument("--layer", choices=["z", "time"], help="a third coordinate, along which the layouts are thin")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=2)
     options, outcomes, retried = parser.parse_args(), Counter(), 0
@@ -177,7 +193,7 @@ def main():
         Cluster(options.nodes, folder, threads=options.threads, flags=["--memory", "4GiB"]) as cluster,
     ):
         for seed in range(options.seed, options.seed + options.count):
-            layout, began = Layout.drawn(seed, options.sites), time.monotonic()
+            layout, began = Layout.drawn(seed, options.sites, layer=options.layer), time.monotonic()
             ended, evaluation = outcome(cluster, layout)
             retries = evaluation.get("report", {}).get("retries") or ""
             outcomes[ended] += 1

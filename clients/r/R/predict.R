@@ -270,14 +270,14 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   places <- if (is.null(sites)) {
     list(leave_one_out = is.null(options[["leave_sites_out"]]))
   } else if (length(sites[[1]]) <= most_listed(sites)) {
-    list(predict = lapply(sites, I), map_only = TRUE)
+    list(predict = lapply(sites, I))
   } else {
     # A dataset must have values, though those of new sites are never read.
-    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0)), loan), map_only = TRUE)
+    list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0)), loan))
   }
   point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = fit$spatial[["mean"]])
   series <- open_series(cluster, upload(cluster, data, loan), loan)
-  asked <- c(mark_fields(fit$spatial), point, options, places)
+  asked <- c(mark_fields(fit$spatial), point, options, places, map_only = TRUE)
   found <- naming_own_rows(data, stop_if_failed(run_series(cluster, series, list(asked), 1, progress)[[1]]))$prediction
   for (message in found[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   rows <- if (is.null(found[["file"]])) {

@@ -58,7 +58,7 @@ pub struct NewEvaluation {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predict_at: Option<String>,
     // Makes a map of new values at the same sites several times cheaper. Off, since the answer may then lack its
-    // log-likelihood. The shell, Python and R turn it on for every map. See journal/next-hour.md.
+    // log-likelihood. The shell, Python and R turn it on for every map and validation. See journal/next-hour.md.
     /// Only the prediction is wanted. It may then take the variances of an earlier one that differed only in the data's values,
     /// and have no `loglik`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

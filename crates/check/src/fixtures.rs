@@ -28,7 +28,7 @@ pub const PLAIN: Setting = Setting {
     restricted: false,
     effects: Effects { levels: 0, variance: 0.0 },
     predicts: false,
-    spares_loglik: false,
+    least_size: 0.0,
     may_be_rough: false,
     forms_are_dear: false,
     measurable: Parts::NONE,

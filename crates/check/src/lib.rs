@@ -77,7 +77,9 @@ const TRACE_MARGIN: f64 = 4.62;
 /// compares with a dense computation in double, which rounds too, still finds the promise kept.
 pub const TOLERANCE: f64 = 5e-9;
 /// The size of the log-likelihood is to blame for a miss if the bound would have passed with this much for each site.
-const NEAR_ZERO: f64 = 0.02;
+pub const NEAR_ZERO: f64 = 0.02;
+/// The size of the log-likelihood for each site in ordinary units. White noise of variance 1 has 1.42.
+pub const ORDINARY_SIZE: f64 = 1.0;
 /// The margin of Lemma 2 for the coarse matrix of the multiscale method. That matrix is factored in double, so its part of
 /// `F` is tiny, and we can afford a margin that fails with a chance of only `4 exp(-40)`.
 const COARSE_MARGIN: f64 = 4.0 * TRACE_MARGIN;
@@ -226,9 +228,10 @@ pub struct Setting {
     pub effects: Effects,
     /// Whether new sites are kriged by sweeps with the factor.
     pub predicts: bool,
-    /// Whether it is a prediction's last attempt. That can do without a log-likelihood which is too near zero to be vouched for.
-    pub spares_loglik: bool,
-    /// Whether that holds too if rounding has spoilt the log-likelihood, since no other way is left to what was asked for.
+    /// Zero, unless a prediction can do without its log-likelihood. It is then judged as in units that make that at least this
+    /// large, and the answer has the log-likelihood only if its own bound allows.
+    pub least_size: f64,
+    /// Whether it can also do without one that rounding has spoilt, since no other way is left to what was asked for.
     pub may_be_rough: bool,
     /// Whether measuring the quadratic forms again takes longer than another attempt with a better factor.
     pub forms_are_dear: bool,
@@ -582,6 +585,8 @@ pub struct Checked {
     pub coefficient_error: f64,
     /// How far the basis may be from orthonormal.
     basis_error: f64,
+    /// As in [`Setting`].
+    least_size: f64,
     defects: Defects,
 }
 
@@ -648,7 +653,8 @@ impl Checked {
         });
         terms.sums += ROUNDOFF * deviance.hi.abs();
         // If the best estimate is not within the tolerance of all that the truth may be, we take the nearest number that is.
-        let excess = terms.of_factor() + terms.of_rounding() - 0.999 * TOLERANCE * deviance.hi.abs();
+        let size = deviance.hi.abs().max(2.0 * setting.least_size);
+        let excess = terms.of_factor() + terms.of_rounding() - 0.999 * TOLERANCE * size;
         if sums.modes.is_none() && 0.0 < excess && excess <= defects.leeway {
             (deviance, logdet.value) = (deviance - excess, logdet.value - excess);
             (terms.probes, defects.lowered) = (terms.probes - excess, excess);
@@ -667,6 +673,7 @@ impl Checked {
             terms,
             coefficient_error: coupling / (1.0 - basis_error),
             basis_error,
+            least_size: setting.least_size,
             defects,
         }
     }
@@ -696,34 +703,31 @@ impl Checked {
 
     /// Whether the bound is within the tolerance. False if anything is not a number.
     pub fn passes(&self) -> bool {
-        self.loglik.is_finite() && self.error() <= TOLERANCE * self.loglik.abs()
+        self.loglik.is_finite() && self.error() <= self.allowed()
     }
 
-    /// The size of the log-likelihood, or the least ordinary one for so many `sites`.
-    pub fn size_but_for_zero(&self, sites: usize) -> f64 {
-        self.loglik.abs().max(NEAR_ZERO * sites as f64)
+    /// The widest bound that passes.
+    pub fn allowed(&self) -> f64 {
+        TOLERANCE * self.loglik.abs().max(self.least_size)
     }
 
-    /// Whether it would pass if the log-likelihood had an ordinary size for so many `sites`.
+    /// Whether it would pass if the log-likelihood were not [near zero](NEAR_ZERO) for so many `sites`.
     pub fn passes_but_for_zero(&self, sites: usize) -> bool {
         self.loglik.is_finite() && self.error() < TOLERANCE * NEAR_ZERO * sites as f64
     }
 
     /// Whether the attempt has its answer.
     pub fn suffices(&self, setting: &Setting) -> bool {
-        self.passes()
-            || setting.spares_loglik && self.passes_but_for_zero(setting.sites)
-            || self.is_rough(setting)
+        self.passes() || self.is_rough(setting)
     }
 
     /// Whether it will do for a map, whose own bounds allow for all its errors, though not for the terms of the log-likelihood.
     pub fn is_rough(&self, setting: &Setting) -> bool {
         /// The bound on the log-likelihood, and that on the coefficients in standard errors.
         const ROUGHEST: [f64; 2] = [0.1, 1e-3];
-        let is_fine = self.passes() || self.passes_but_for_zero(setting.sites);
         let is_near =
             self.loglik.is_finite() && self.error() < ROUGHEST[0] && self.coefficient_error < ROUGHEST[1];
-        setting.may_be_rough && !is_fine && is_near
+        setting.may_be_rough && !self.passes() && is_near
     }
 }
 

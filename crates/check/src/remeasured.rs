@@ -6,9 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
-use super::{
-    Checked, Deflation, PROBES, Parts, Probes, Setting, Sums, TOLERANCE, VARIANCE_TOLERANCE, accumulate,
-};
+use super::{Checked, Deflation, PROBES, Parts, Probes, Setting, Sums, VARIANCE_TOLERANCE, accumulate};
 
 /// The mean of `g'Ag` is within this many times `|A|` of the trace of any symmetric `A`, but for `exp(-t)` each way.
 /// It is `2 sqrt(t / 30) + 2 t / 30` at `t = 28.3` (Lemma 4).
@@ -99,7 +97,7 @@ impl Checked {
             return Parts::NONE;
         }
         // The probes will find some error in the factor's entries, so half of the room is kept for that.
-        let with_room = best.error().midpoint(TOLERANCE * best.loglik.abs());
+        let with_room = best.error().midpoint(best.allowed());
         let will_do = |parts: Parts| {
             let hoped = Self::hoping(sums, setting, parts);
             let has_room = !parts.has(Parts::FACTOR) || hoped.error() <= with_room;
@@ -136,7 +134,7 @@ impl Checked {
 
     /// Whether rounding leaves half of the tolerance to the factor.
     fn leaves_room(&self) -> bool {
-        self.rounding_error <= TOLERANCE * self.loglik.abs() / 2.0
+        self.rounding_error <= self.allowed() / 2.0
     }
 
     fn suits_kriging(&self, setting: &Setting) -> bool {

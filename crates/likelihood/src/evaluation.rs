@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use check::{Checked, Parts, Setting, Sums, TOLERANCE};
+use check::{Checked, NEAR_ZERO, ORDINARY_SIZE, Parts, Setting, Sums};
 use covariance::Covariance;
 use covariance::simulate::JITTER;
 use geometry::Sites;
 use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
-use method::{Factor, Gang, Ingredients, Predicts};
+use method::{Factor, Gang, Ingredients, PanelSize, Predicts};
 use problem::request::{Method, Places, Product, Request};
 use problem::setup::Setup;
 use problem::{Problem, Targets};
@@ -36,8 +36,8 @@ pub struct Evaluation {
     /// If predictions are by regressions, and not by sweeps.
     mapping: Option<Arc<Mapping>>,
     trusted: Arc<Trusted>,
-    /// See [`Failed::may_go_by_modes`].
-    may_go_by_modes: bool,
+    /// See [`Failed::panel_for_modes`].
+    panel_for_modes: Option<PanelSize>,
 }
 
 impl Evaluation {
@@ -80,19 +80,24 @@ impl Evaluation {
         let may_go_by_modes = attempt.method == Method::Kalman
             && attempt.retries.iter().all(|retry| retry.method != Method::Kronecker)
             && kronecker::is_able(&attempt.request, problem);
+        let panel_for_modes = may_go_by_modes.then(|| PanelSize::of(&problem.panel(&attempt.request.model)));
         let is_last =
             algorithm.runs_in_all_double() && budget == 0.0 && attempt.last_resort(job.sites).is_none();
-        let spares_loglik = (is_last || attempt.request.map_only) && attempt.has_use_without_loglik();
+        let least_for_each_site = match attempt.has_use_without_loglik() {
+            true if attempt.request.map_only => ORDINARY_SIZE,
+            true if is_last => NEAR_ZERO,
+            _ => 0.0,
+        };
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
         let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places.are_left_out();
         // The simulation's jitter passes for a part of the noise. If there is less noise, large weights magnify the rest.
         let hides_jitter = setup.noise.least >= JITTER * setup.covariance.at_squared_distance(0.0);
         let may_be_rough = is_last
-            && spares_loglik
+            && attempt.has_use_without_loglik()
             && has_no_other_way
             && (attempt.request.draws.count == 0 || hides_jitter);
         let setting = Setting {
-            spares_loglik,
+            least_size: least_for_each_site * job.sites as f64,
             may_be_rough,
             ..setting(&attempt, &setup, &*factor, targets.as_deref())
         };
@@ -134,7 +139,7 @@ impl Evaluation {
             kriging,
             mapping,
             trusted,
-            may_go_by_modes,
+            panel_for_modes,
         })
     }
 
@@ -405,7 +410,7 @@ impl Evaluation {
             budget: self.budget,
             probes: self.setup.probes,
             order: self.factor.order(),
-            may_go_by_modes: self.may_go_by_modes,
+            panel_for_modes: self.panel_for_modes,
             spent,
         }
     }
@@ -430,7 +435,7 @@ pub(crate) fn summarized(prediction: Prediction, request: &Request) -> Result<Pr
 
 /// For the log: a bound and its terms, in tolerances.
 fn shares(checked: &Checked) -> String {
-    let allowed = TOLERANCE * checked.loglik.abs();
+    let allowed = checked.allowed();
     format!("{:.3} tolerances ({})", checked.error() / allowed, checked.terms.as_shares_of(2.0 * allowed))
 }
 
@@ -500,7 +505,7 @@ fn setting(attempt: &Attempt, setup: &Setup, factor: &dyn Factor, targets: Optio
         restricted: attempt.request.restricted,
         effects: setup.effects,
         predicts: attempt.sweeps_new_sites(),
-        spares_loglik: false,
+        least_size: 0.0,
         may_be_rough: false,
         forms_are_dear: false,
         measurable: if has_precise_forms { Parts::FORMS } else { Parts::NONE },

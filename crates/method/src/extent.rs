@@ -24,12 +24,12 @@ pub enum Extent {
 }
 
 impl Extent {
-    /// From the box round these sites.
+    /// From the box round the bulk of these sites, so that a mistyped coordinate does not decide it.
     pub fn of(sites: &Sites) -> Self {
         if sites.parts_used() <= 2 || sites.degrees().is_some() {
             return Self::Surface;
         }
-        let sides = sites.bounds().sides();
+        let sides = sites.sides_of_bulk();
         // With four coordinates, only time can be the thin one.
         let thinnest = (0..3).min_by(|&a, &b| sides[a].total_cmp(&sides[b])).filter(|_| !sites.has_fourth());
         let across = thinnest.unwrap_or(2);

@@ -106,7 +106,7 @@ fn budget_after(checked: &Checked) -> Budget {
     let size = checked.loglik.abs() - checked.error();
     if !size.is_finite() || size <= 0.0 {
         Budget::Predicted
-    } else if TOLERANCE * size < checked.rounding_error {
+    } else if checked.allowed() - TOLERANCE * checked.error() < checked.rounding_error {
         // Rounding alone will use up the tolerance.
         Budget::AllDouble
     } else {

@@ -63,12 +63,12 @@ def _krige(
     if sites is None:
         request = request | {"leave_one_out": "leave_sites_out" not in request}
     elif len(sites) <= _most_listed(sites):
-        request = request | {"predict": sites.to_dict("list"), "map_only": True}
+        request = request | {"predict": sites.to_dict("list")}
     else:
         # A dataset must have values, though those of new sites are never read.
         csv = as_csv(sites.assign(value=0))
-        request = request | {"predict_at": placement.cluster.upload(csv, loan, missing="none"), "map_only": True}
-    (evaluation,) = Series(placement.cluster, placement.dataset, loan).run([request], 1, progress)
+        request = request | {"predict_at": placement.cluster.upload(csv, loan, missing="none")}
+    (evaluation,) = Series(placement.cluster, placement.dataset, loan).run([request | {"map_only": True}], 1, progress)
     if "error" in evaluation:
         raise errors.from_json(evaluation["error"])
     found = evaluation["prediction"]

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tile::PANEL;
 
 use crate::paged::CHUNK;
-use crate::sites::{Bounds, Sites, Stack};
+use crate::sites::{Bounds, Sites, Slab, Stack};
 
 /// No node has fewer sites than this, so the order within such a part does not matter to a gang.
 const SMALLEST_ON_PATH: usize = 1_024;
@@ -145,12 +145,25 @@ pub(crate) struct Bisection {
     /// Those in a piece. Only the last has fewer.
     pub piece: usize,
     stack: Option<Stack>,
+    /// The cuts take the few sites outside this to lie on it. One wrong height would otherwise have a layer cut into sheets.
+    slab: Option<Slab>,
 }
 
 impl Bisection {
-    pub fn new(sites: usize, unit: usize, stack: Option<Stack>) -> Self {
+    pub fn new(sites: usize, unit: usize, stack: Option<Stack>, slab: Option<Slab>) -> Self {
         let piece = if unit < CHUNK { sites.next_power_of_two().max(CHUNK) } else { unit.min(LARGEST_PIECE) };
-        Self { unit, piece, stack }
+        Self { unit, piece, stack, slab: slab.filter(|_| stack.is_none()) }
+    }
+
+    /// A box as the cuts take it to be.
+    pub fn flattened(&self, bounds: Bounds) -> Bounds {
+        self.slab.map_or(bounds, |slab| slab.flattened(bounds))
+    }
+
+    /// The same for the cuts within a `cell`. If that is mostly outside the slab, its heights are no mistakes.
+    fn within(&self, cell: &[Site]) -> Self {
+        let has_most = |slab: &Slab| 2 * cell.iter().filter(|site| slab.has(site.point)).count() > cell.len();
+        Self { slab: self.slab.filter(|slab| cell.len() > self.piece || has_most(slab)), ..*self }
     }
 
     pub fn first_half(&self, sites: usize) -> usize {
@@ -171,7 +184,7 @@ impl Bisection {
     }
 
     pub fn sort(&self, cell: &mut [Site], course: Course) {
-        let (bounds, mut small) = (bounds_of(cell), Vec::new());
+        let (bounds, mut small) = (self.flattened(bounds_of(cell)), Vec::new());
         self.follow((cell, bounds), course, &mut small);
         crate::in_parallel(small.into_iter(), |(cell, axis)| self.sort_small(cell, axis));
     }
@@ -192,10 +205,10 @@ impl Bisection {
         if cell.len() > SMALLEST_ON_PATH / 4 {
             crate::checkpoint();
         }
-        let cut = self.first_half(cell.len());
+        let (cut, within) = (self.first_half(cell.len()), self.within(cell));
         cell.select_nth_unstable_by(cut, |a, b| direction.compare(a, b));
         <[_; 2]>::from(cell.split_at_mut(cut)).map(|half| {
-            let bounds = bounds_of(half);
+            let bounds = within.flattened(bounds_of(half));
             (half, bounds)
         })
     }
@@ -282,5 +295,19 @@ mod tests {
                 assert!(Bounds::of(others).diagonal() < 32.0 / f64::from(SIDE), "{cell:?}");
             }
         }
+    }
+
+    #[test]
+    fn nor_does_a_wrong_height_get_a_layer_cut_into_sheets() {
+        let spread =
+            |nth: u32| [0.819_172_5, 0.671_043_6, 0.549_700_5].map(|by| (f64::from(nth) * by).fract());
+        let [sound, mistyped] = [1e-3, 1e3].map(|first| {
+            let height = |nth| if nth == 0 { first } else { 1e-3 * spread(nth)[2] };
+            let points = (0..50_000).map(|nth| [spread(nth)[0], spread(nth)[1], height(nth)]);
+            let mut order = Hierarchy::order(&Sites::from_points(points), 4);
+            order.chunks_mut(PANEL).for_each(<[u32]>::sort);
+            order
+        });
+        assert!(sound == mistyped);
     }
 }

@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use tile::PANEL;
 
 use super::{Bisection, Course, Disc, Parts, Site, grains_of, sixteenths};
+use crate::sites::Outline;
 use crate::sites::squared_distance;
 use crate::{Paged, Sites};
 
@@ -72,8 +73,14 @@ impl Hierarchy {
     /// Its [`rows`](Self::rows) alone.
     pub fn order(sites: &Sites, levels: usize) -> Vec<u32> {
         let mut order = Site::all(sites);
-        Bisection::new(sites.len(), Self::sites_in_cell(levels), sites.stack())
-            .sort(&mut order, Course::default());
+        let outline = (!sites.are_on_surfaces()).then(|| Outline::of(order.iter().map(|site| site.point)));
+        Bisection::new(
+            sites.len(),
+            Self::sites_in_cell(levels),
+            sites.stack(),
+            outline.and_then(|it| it.slab()),
+        )
+        .sort(&mut order, Course::default());
         order.iter().map(|site| site.index).collect()
     }
 

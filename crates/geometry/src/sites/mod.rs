@@ -1,12 +1,14 @@
 //! Where the measurements were taken.
 
 mod bounds;
+mod outline;
 mod shell;
 pub(crate) mod sphere;
 mod stack;
 mod storing;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 pub use bounds::Bounds;
 use serde::{Deserialize, Serialize};
@@ -14,6 +16,7 @@ use shell::Shell;
 pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
 use tile::{Intact, PANEL, Twofold};
 
+pub(crate) use self::outline::{Outline, Slab};
 pub(crate) use self::stack::Stack;
 use crate::Paged;
 use crate::paged::CHUNK;
@@ -50,7 +53,7 @@ pub struct Sites {
     /// Only if they are of replicates.
     stack: Option<Stack>,
     /// Only if they are stored.
-    bounds: Option<Bounds>,
+    outline: Option<Arc<Outline>>,
     /// Only if they are on the sphere and have a time.
     shell: Option<Shell>,
 }
@@ -180,7 +183,7 @@ impl Sites {
             is_from_surface: false,
             blur: Blur::default(),
             stack: None,
-            bounds: None,
+            outline: None,
             shell: None,
         }
     }
@@ -354,7 +357,12 @@ impl Sites {
 
     /// The box round them all.
     pub fn bounds(&self) -> Bounds {
-        self.bounds.unwrap_or_else(|| Bounds::of(self.points()))
+        self.outline.as_ref().map_or_else(|| Bounds::of(self.points()), |it| it.bounds)
+    }
+
+    /// The sides of that box. One that a few remote sites have lengthened is cut down to about what the others span.
+    pub fn sides_of_bulk(&self) -> [f64; 3] {
+        self.outline.clone().unwrap_or_else(|| Outline::of(self.points()).into()).sides_of_bulk()
     }
 
     /// The diagonal of the bounding box: no two sites are further apart.

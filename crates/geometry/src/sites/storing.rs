@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Blur, Bounds, PARTS, Sites, Stack};
+use super::{Blur, Outline, PARTS, Sites, Stack};
 use crate::Paged;
 
 impl Sites {
@@ -12,10 +12,14 @@ impl Sites {
         Self { degrees, ..Self::trimmed(parts, len) }
     }
 
-    /// From the parts that are used, and the box round them. It reads no page.
-    pub(crate) fn of_pages(used: Vec<Paged<f64>>, degrees: Option<Paged<[f64; 2]>>, bounds: Bounds) -> Self {
+    /// From the parts that are used, and their outline. It reads no page.
+    pub(crate) fn of_pages(
+        used: Vec<Paged<f64>>,
+        degrees: Option<Paged<[f64; 2]>>,
+        outline: Outline,
+    ) -> Self {
         let len = used[0].len();
-        Self { degrees, bounds: Some(bounds), ..Self::of(used, len) }
+        Self { degrees, outline: Some(outline.into()), ..Self::of(used, len) }
     }
 
     pub(crate) fn once_placed(mut self, (blur, stack): (Blur, Option<Stack>), is_from_surface: bool) -> Self {

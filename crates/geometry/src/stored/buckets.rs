@@ -8,7 +8,7 @@ use tile::{Intact, Sealed};
 
 use super::slices::{Dealt, Numbered, Overview, Place, Slice, places};
 use super::{Home, Life, Recipe, Record, Rows, Store, require};
-use crate::sites::Stack;
+use crate::sites::{Outline, Slab, Stack};
 use crate::{Blur, Bounds, EARTH_RADIUS_KM};
 
 /// Its page has its rows, placed, and merged into stations.
@@ -24,8 +24,8 @@ pub(super) struct Filled {
     stations: usize,
     /// The corners of the box round its places.
     corners: [Place; 2],
-    /// Round its placed sites.
-    bounds: Bounds,
+    /// Of its placed sites.
+    outline: Outline,
     findings: Findings,
 }
 
@@ -90,8 +90,8 @@ impl Record for Bucket {
             findings.separation = marked.separation();
         }
         require(given.is_intact() && marked.is_intact() && placed.is_intact());
-        let bounds = Bounds::of(rows.points().map(|site| site.point));
-        (Filled { rows: rows.count(), stations: rows.sites(), corners, bounds, findings }, vec![rows])
+        let outline = Outline::of(rows.points().map(|site| site.point));
+        (Filled { rows: rows.count(), stations: rows.sites(), corners, outline, findings }, vec![rows])
     }
 
     fn rows(page: &Rows) -> usize {
@@ -127,6 +127,7 @@ pub(super) struct Counted {
     pub placed: Option<(Blur, Option<Stack>)>,
     /// How many levels the random effects have.
     pub effects: usize,
+    pub slab: Option<Slab>,
     pub shares: Vec<Share>,
 }
 
@@ -167,13 +168,15 @@ impl Census {
         let share = |(bucket, it): (_, Filled)| Share {
             bucket,
             sites: if is_merged { it.stations } else { it.rows },
-            bounds: it.bounds,
+            bounds: it.outline.bounds,
         };
+        let outline = filled.iter().map(|it| it.outline.clone()).reduce(Outline::joined);
         Ok(Counted {
             is_merged,
             findings,
             placed: recipe.moves_sites().then(|| (alike.blur(), alike.stack())),
             effects: levels.len(),
+            slab: outline.filter(|_| whole.axes.len() > 2).and_then(|it| it.slab()),
             shares: buckets.zip(filled).map(share).collect(),
         })
     }

@@ -205,10 +205,6 @@ impl Cell {
     }
 }
 
-fn bounds_of(shares: &[Share]) -> Bounds {
-    Bounds::of(shares.iter().flat_map(|share| share.bounds.corners()))
-}
-
 impl Record for Cell {
     type Summary = [Self; 2];
     type Page = ();
@@ -220,6 +216,9 @@ impl Record for Cell {
 
     fn make(&self, store: &Arc<Store>) -> ([Self; 2], Vec<()>) {
         let (bisection, [first, all]) = (self.bisection, self.place);
+        let bounds_of = |shares: &[Share]| {
+            bisection.flattened(Bounds::of(shares.iter().flat_map(|it| it.bounds.corners())))
+        };
         let (direction, rank) =
             (bisection.direction(&bounds_of(&self.shares), self.course), bisection.first_half(self.sites()));
         let (pivot, found) = self.select(store, direction, rank);
@@ -258,8 +257,12 @@ impl Record for Plan {
         let counted = store.summary(&Census).expect("the rows have been accepted");
         let sites = counted.shares.iter().map(|share| share.sites).sum();
         let levels = store.recipe.levels.unwrap_or(Hierarchy::usual_levels(sites));
-        let bisection =
-            Bisection::new(sites, Hierarchy::sites_in_cell(levels), counted.placed.and_then(|it| it.1));
+        let bisection = Bisection::new(
+            sites,
+            Hierarchy::sites_in_cell(levels),
+            counted.placed.and_then(|it| it.1),
+            counted.slab,
+        );
         let region = Region { is_merged: counted.is_merged, sides: Vec::new() };
         let mut cells = vec![Cell {
             bisection,

@@ -12,7 +12,7 @@ use super::cuts::Plan;
 use super::slices::{Numbered, Overview};
 use super::{CHUNK, Home, Life, Record, Rows, Store, require};
 use crate::order::Site;
-use crate::sites::Stack;
+use crate::sites::{Outline, Stack};
 use crate::{Blur, Bounds, Dataset, Hierarchy, PARTS, Paged, Sites};
 
 /// Its pages are its chunks.
@@ -24,7 +24,7 @@ pub(super) struct Piece {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Ordered {
-    bounds: Bounds,
+    outline: Outline,
     parts_used: usize,
     tally: u64,
     /// The checksum of each chunk, and its number of rows.
@@ -68,7 +68,7 @@ impl Record for Piece {
         let is_used = |part: usize| chunks.iter().any(|chunk| chunk.part(part).iter().any(|&it| it != 0.0));
         let ordered = Ordered {
             chunks: chunks.iter().map(|chunk| (checksum_of(chunk), chunk.count())).collect(),
-            bounds: Bounds::of(chunks.iter().flat_map(Rows::points).map(|site| site.point)),
+            outline: Outline::of(chunks.iter().flat_map(Rows::points).map(|site| site.point)),
             parts_used: [2, 3]
                 .into_iter()
                 .find(|&used| !(used..buckets[0].layout.parts).any(is_used))
@@ -126,6 +126,7 @@ pub struct Head {
     pub distinct: usize,
     /// The box round each piece.
     pub boxes: Vec<Bounds>,
+    outline: Outline,
     axes: Vec<String>,
     findings: Findings,
     placed: Option<(Blur, Option<Stack>)>,
@@ -169,7 +170,12 @@ impl Record for Heading {
                 piece: plan[0].bisection.piece,
                 is_merged: counted.is_merged,
                 effects: counted.effects,
-                boxes: pieces.iter().map(|it| it.bounds).collect(),
+                boxes: pieces.iter().map(|it| it.outline.bounds).collect(),
+                outline: pieces
+                    .iter()
+                    .map(|it| it.outline.clone())
+                    .reduce(Outline::joined)
+                    .expect("it has a piece"),
                 distinct: whole.distinct,
                 axes: whole.axes,
                 findings: counted.findings,
@@ -313,9 +319,11 @@ impl Form {
         let used =
             (0..self.parts_used).map(|part| self.along_sites(count, move |rows| rows.part(part))).collect();
         let has_degrees = self.axes[0] == "lon" && self.placed.is_none();
-        let bounds = Bounds::of(self.boxes.iter().flat_map(Bounds::corners));
-        let sites =
-            Sites::of_pages(used, has_degrees.then(|| self.along_sites(count, Rows::degrees)), bounds);
+        let sites = Sites::of_pages(
+            used,
+            has_degrees.then(|| self.along_sites(count, Rows::degrees)),
+            self.outline.clone(),
+        );
         let (last, has_noise) = (self.sites - 1, self.store.recipe.marks.noise.is_some() && !self.is_merged);
         let numbers = move |sites: Range<usize>| sites.map(|site| site.min(last) as u32).collect();
         sites.once_placed(self.placed.unwrap_or_default(), self.axes.len() == 2).with_noise_in_pages(

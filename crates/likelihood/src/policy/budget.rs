@@ -59,6 +59,8 @@ pub(crate) fn choose(
     };
     let pilot = Pilot::new(problem, setup);
     let guess = known.map_or_else(|| pilot.guess(), Ok);
+    let least = if attempt.request.map_only && attempt.has_use_without_loglik() { SMALL } else { 0.0 };
+    let guess = guess.map(|guess| Guess { size: guess.size.max(least), ..guess });
     if !attempt.is_of_second_order() {
         return Ok(guess.and_then(|guess| attempt.algorithm().budget(job, &pilot, guess)).unwrap_or(0.0));
     }

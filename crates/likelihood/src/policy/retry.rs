@@ -2,9 +2,9 @@
 //!
 //! Each kind of trouble has a count of its own, so retries for memory do not use up those for accuracy.
 
-use check::{Checked, Probes, ProductRounding, TOLERANCE};
+use check::{Checked, NEAR_ZERO, Probes, ProductRounding, TOLERANCE};
 use graph::{Failure, Tally};
-use method::{Budget, Extent};
+use method::{Budget, Extent, PanelSize};
 use problem::Ordered;
 use problem::request::{Method, Places, Product};
 use queries::Gradient;
@@ -65,8 +65,9 @@ pub(crate) struct Failed<'a> {
     pub probes: Probes,
     /// The order in which it took the sites.
     pub order: &'a Ordered,
-    /// Whether it was by the filter, and the method for many stations can take the request and has not been tried.
-    pub may_go_by_modes: bool,
+    /// Its rows as they were counted, if it was by the filter, and the method for many stations can take the request and has
+    /// not been tried. The attempt itself may have only a guess.
+    pub panel_for_modes: Option<PanelSize>,
     /// What it and all before it cost.
     pub spent: Tally,
 }
@@ -120,7 +121,7 @@ impl Failed<'_> {
                 ..self.next(reason)
             });
         }
-        let allowed = self.allowed(checked) - checked.other_rounding();
+        let allowed = checked.allowed() - checked.other_rounding();
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
         // The product by every entry is quadratic, so it is taken only where the far field's cannot pass and it can.
@@ -177,7 +178,7 @@ impl Failed<'_> {
     /// Its first pass missed, as `checked`, and memory ran out after the second had begun. Better regressions take far less
     /// memory than that pass, so the next attempt asks for more only if they cannot be had.
     pub fn short_of_a_second_pass(self, checked: &Checked) -> Verdict {
-        let factor = AIM * (self.allowed(checked) - checked.rounding_error) / checked.factor_error;
+        let factor = AIM * (checked.allowed() - checked.rounding_error) / checked.factor_error;
         if factor * MOST_TIGHTENING_FOR_MEMORY > 1.0 && checked.squared_norm() <= BEYOND_REACH * self.budget {
             // That budget stems from these probes, so it needs new ones.
             let (budget, probes, nth) =
@@ -229,19 +230,13 @@ impl Failed<'_> {
         }
     }
 
-    /// The error that its log-likelihood may have.
-    fn allowed(&self, checked: &Checked) -> f64 {
-        let is_spared = self.attempt.request.map_only && self.attempt.has_use_without_loglik();
-        TOLERANCE
-            * if is_spared { checked.size_but_for_zero(self.order.rows.len()) } else { checked.loglik.abs() }
-    }
-
-    /// Whether it is a prediction with a log-likelihood near zero, on too many sites for any method to vouch for that.
+    /// Whether it is a prediction with a log-likelihood near zero, and no method has the digits to vouch for that.
     fn is_held_up_by_its_loglik(&self, checked: &Checked) -> bool {
         let sites = self.order.rows.len();
         self.attempt.has_use_without_loglik()
-            && self.allowed(checked) < TOLERANCE * checked.size_but_for_zero(sites)
-            && !algorithm(Method::DoubleDouble).exceeds_double(sites)
+            && checked.allowed() < TOLERANCE * (NEAR_ZERO * sites as f64)
+            && (self.attempt.algorithm().takes_panels()
+                || !algorithm(Method::DoubleDouble).exceeds_double(sites))
     }
 
     fn is_double(&self) -> bool {
@@ -303,8 +298,8 @@ impl Failed<'_> {
         match self.attempt.last_resort(self.order.rows.len()) {
             _ if otherwise == Refusal::Overflow => Verdict::Refused(otherwise),
             Some(fallback) => self.fall_back(reason, fallback),
-            None if self.may_go_by_modes && reason != Reason::Pivot => {
-                Verdict::Again(Attempt { memory_factor: 1.0, ..self.next(reason) }.by_modes())
+            None if let Some(panel) = self.panel_for_modes.filter(|_| reason != Reason::Pivot) => {
+                Verdict::Again(Attempt { panel, memory_factor: 1.0, ..self.next(reason) }.by_modes())
             }
             None => Verdict::Refused(otherwise),
         }
@@ -480,7 +475,7 @@ mod tests {
             budget: 1e-6,
             probes: Probes::FEWEST,
             order: &order,
-            may_go_by_modes: false,
+            panel_for_modes: None,
             spent: Tally::default(),
         }) {
             Verdict::Again(next) => next,

@@ -74,8 +74,7 @@ impl Predictor {
         let most = likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len());
         if sites.rows() > most {
             let predict_at = Some(upload(client, sites).await?);
-            match self.run(client, NewEvaluation { predict_at, map_only: true, ..self.request.clone() }).await
-            {
+            match self.run(client, NewEvaluation { predict_at, ..self.request.clone() }).await {
                 Err(error)
                     if error.code == Code::Inaccurate
                         && self.request.draws.is_none()
@@ -89,10 +88,7 @@ impl Predictor {
             let chunk = sites.0.iter().map(|(name, column)| (name.clone(), column[rows.clone()].to_vec()));
             let mut part;
             (part, coefficients) = self
-                .run(
-                    client,
-                    NewEvaluation { predict: Some(chunk.collect()), map_only: true, ..self.request.clone() },
-                )
+                .run(client, NewEvaluation { predict: Some(chunk.collect()), ..self.request.clone() })
                 .await?;
             part.columns_mut().into_iter().for_each(|(name, more)| all.column_mut(name).append(more));
             all.draws.extend(part.draws);
@@ -125,7 +121,7 @@ impl Predictor {
             None => client.open_fit(&NewFit { dataset: self.dataset.clone(), optimize: None }).await?.id,
         };
         let (fit, (done, all)) = (self.fit.insert(opened), self.part);
-        let pending = Pending::submit(client, fit, request).await?;
+        let pending = Pending::submit(client, fit, NewEvaluation { map_only: true, ..request }).await?;
         let evaluation =
             pending.finish(client, &self.bar, |share| (done as f64 + share) / all as f64).await?;
         let missing = || Error::new(Code::Internal, "the cluster gave no prediction; upgrade its nodes");
