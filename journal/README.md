@@ -89,6 +89,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [sharing](sharing.md) | shares and quotas, so that one analyst cannot stall the others |
 | [account](account.md) | one account for the memory, time and disk that a request can hold |
 | [history](history.md) | keeping old results out of memory and snapshots |
+| [small-clusters](small-clusters.md) | when two or three voters can go on without an operator, the model that checks it, and the histories in which they cannot |
 | [cluster-identity](cluster-identity.md) | a key names one cluster, in place of guesses from seeds and timeouts; what became of each test |
 | [stale-disks](stale-disks.md) | disks that come back old, and a default that lost data |
 | [record-seals](record-seals.md) | a checksum on every record, checked before it is acknowledged or written |
@@ -106,6 +107,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [second-reading](second-reading.md) | attempts to break loans, keys on pages, the spare node and tied draws, and a verdict on each test that their fixes changed |
 | [changed-tests](changed-tests.md) | a verdict on each test and promise that has changed since 04f2766 |
 | [named-refusals](named-refusals.md) | why a case names the refusals that it accepts |
+| [verdicts-7ef64d60](verdicts-7ef64d60.md) | a record of requests under faults, held against each promise |
 | [audit-of-740725f4](audit-of-740725f4.md), [verdicts](verdicts.md) | four runs under faults, and a verdict on each promise |
 | [audit-of-2f12a6f9](audit-of-2f12a6f9.md) | an independent record of the core under faults, among them nodes and links that half work |
 | [half-broken-runs](half-broken-runs.md) | runs of the checker after the fixes for those, and what is left open |

@@ -411,6 +411,7 @@ impl Evaluation {
             probes: self.setup.probes,
             order: self.factor.order(),
             panel_for_modes: self.panel_for_modes,
+            forgoes_far_field: self.factor.forgoes_far_field(),
             spent,
         }
     }

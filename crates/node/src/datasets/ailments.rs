@@ -109,7 +109,7 @@ impl Ailments {
     pub async fn keep_reporting(self, ledger: Ledger) {
         loop {
             tokio::time::sleep(TICK).await;
-            ledger.report_sickness(self.tick());
+            ledger.report_sickness(self.tick() || crate::watchdog::has_hung_job());
         }
     }
 
