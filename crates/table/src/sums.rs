@@ -12,6 +12,8 @@ const CHANCE: f64 = 1e-5;
 const MANY: f64 = 10.0;
 /// The share of a number that single precision may have lost.
 const ROUNDING: f64 = 2e-7;
+/// A point of a grid may be off by this share of a step, for want of digits.
+const GRID_SLACK: f64 = 0.02;
 /// So many first rows may sum up those below them: a grand total, and the first group's.
 const HEADS: usize = 2;
 
@@ -22,15 +24,28 @@ struct Run {
     sum: f64,
     least: f64,
     most: f64,
+    last: f64,
+    /// The least change from one number to the next. On a grid, all are whole steps apart.
+    step: f64,
 }
 
 impl Run {
-    const EMPTY: Self = Self { count: 0.0, sum: 0.0, least: f64::INFINITY, most: f64::NEG_INFINITY };
+    const EMPTY: Self = Self {
+        count: 0.0,
+        sum: 0.0,
+        least: f64::INFINITY,
+        most: f64::NEG_INFINITY,
+        last: f64::INFINITY,
+        step: f64::INFINITY,
+    };
 
     fn add(&mut self, number: f64) {
         if number.is_finite() {
             (self.count, self.sum) = (self.count + 1.0, self.sum + number);
             (self.least, self.most) = (self.least.min(number), self.most.max(number));
+            if number != self.last {
+                (self.step, self.last) = (self.step.min((number - self.last).abs()), number);
+            }
         }
     }
 
@@ -51,6 +66,9 @@ impl Run {
         let slack = self.count.sqrt();
         let summaries = [(self.sum / self.count, 1.0), (self.sum, slack), (self.sum / 2.0, slack)];
         let width = summaries.into_iter().find_map(|(summary, slack)| agreement(number, summary, slack))?;
+        let steps = (number - self.least) / self.step;
+        let is_on_grid = (steps - steps.round()).abs() <= GRID_SLACK && !self.is_far_from(number);
+        let width = if is_on_grid { width.max(self.step) } else { width };
         Some((width / self.distance(number).max(self.most - self.least)).min(1.0))
     }
 }
