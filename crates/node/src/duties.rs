@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use executor::{Duty, Event};
@@ -23,10 +24,12 @@ use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
-use super::{Node, blocking, driver, maps, records};
+use super::{Node, blocking, driver, maps, records, watchdog};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
+/// How long the leader has to take a sick node out of a gang.
+const EXCLUSION_PATIENCE: Duration = Duration::from_secs(8);
 const HEADWAY_PAUSE: Duration = Duration::from_secs(1);
 /// For each loss, one member may do the lost one's part besides its own, and again whatever that one had been sent.
 const PARTS_FOR_A_LOSS: f64 = 2.0;
@@ -126,7 +129,7 @@ fn or_refuse<F: Future<Output = ()>>(
     work: F,
 ) -> impl Future<Output = ()> + use<F> {
     let node = node.clone();
-    AssertUnwindSafe(work).catch_unwind().map(move |ended| {
+    AssertUnwindSafe(watchdog::RUN.scope(run, work)).catch_unwind().map(move |ended| {
         if ended.is_err() {
             let why = likelihood::Refusal::Bug("a node's work on it panicked; see its log".into());
             refuse(&node, run, &api::Error::new(api::Code::Internal, why));
@@ -149,11 +152,25 @@ async fn start_afresh(node: &Node, run: &Run) {
         let most_seconds = std::future::ready(Ok(run.most_seconds));
         let ledger::Submission { attempt, demand, .. } =
             records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
-        Ok(ledger::Verdict::Again { attempt, demand })
+        let members = node.ledger.status(reader).await?.members;
+        let memories = Vec::from_iter(members.iter().map(|member| member.profile.memory));
+        Ok(ledger::Verdict::Again { attempt, demand: with_the_benefit_of_the_doubt(demand, &memories) })
     };
     if let Some(verdict) = persevere(node, run.run, price).await {
         hand_in(node, run.run, verdict);
     }
+}
+
+/// An earlier release has accepted this work. If ours forecasts a few percent more than the members' `memories` hold, it is
+/// tried in what there is. Like any run, it is stopped if it outgrows that.
+fn with_the_benefit_of_the_doubt(demand: ledger::Demand, memories: &[u64]) -> ledger::Demand {
+    let scaled = |percent: u64| ledger::Demand {
+        bytes: demand.bytes.saturating_mul(percent) / 100,
+        bytes_per_node: demand.bytes_per_node.saturating_mul(percent) / 100,
+        spared_alone: demand.spared_alone.saturating_mul(percent) / 100,
+        ..demand
+    };
+    (90..=100).rev().map(scaled).find(|it| ledger::could_hold(memories, it)).unwrap_or(demand)
 }
 
 fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
@@ -181,7 +198,6 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
         }
         Some(())
     };
-    start.await;
     let stop_if_dear = async {
         let Some(most) = run.most_seconds else { return };
         let limit = OVERRUN * most as f64 * node.machine.threads as f64;
@@ -201,8 +217,23 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             sleep(STUCK_PAUSE).await;
         }
     };
-    tokio::join!(stop_if_dear, stop_if_stuck, keep_reporting_headway(&node, run.run));
+    let is_preparing = AtomicBool::new(true);
+    let work = async {
+        start.await;
+        is_preparing.store(false, Relaxed);
+        tokio::join!(stop_if_dear, stop_if_stuck, keep_reporting_headway(&node, run.run));
+    };
+    tokio::join!(work, give_up_if_hung(&node, run.run, &is_preparing));
     std::future::pending().await
+}
+
+/// If a run's preparing or saving [hangs](watchdog) here, the node is sick. A run that cannot go on without it starts again.
+async fn give_up_if_hung(node: &Arc<Node>, run: RunId, is_preparing: &AtomicBool) {
+    watchdog::hang_of(run, is_preparing).await;
+    tracing::error!(run, "this node's work on a run stands still, so others get it");
+    sleep(EXCLUSION_PATIENCE).await;
+    let why = format!("its preparing or saving stood still on node {}", node.endpoint.me().address);
+    Box::pin(unstick(node.clone(), run, why)).await;
 }
 
 /// Tells the ledger whenever a run with repeated losses has come further. Work that kills its nodes never passes the tile that does so.
@@ -324,16 +355,24 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     if let Some(repaired) = assigned.handovers.first().and_then(|_| records::attempt(&assigned.attempt)) {
         verdict = verdict.after_repair(&repaired);
     }
+    let ledger = &node.ledger;
+    let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
     if let Verdict::Again(next) = &mut verdict
         && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
     {
-        let ledger = &node.ledger;
-        let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
         let Some(memories) = persevere(&node, run, memories).await else { return };
         let gang = (assigned.survivors().len(), !assigned.handovers.is_empty());
         match records::within(next.clone(), &before, assigned.dataset.n, node.machine, &memories, gang) {
             Ok(less) => *next = less,
             Err(error) => return refuse(&node, run, &error),
+        }
+    }
+    if let Verdict::Again(next) = &mut verdict
+        && let Some(substitute) = records::attempt(&assigned.attempt).and_then(|it| next.substitute(&it))
+    {
+        let Some([_, all]) = persevere(&node, run, memories).await else { return };
+        if !records::is_affordable(next, &assigned, node.machine, &all) {
+            *next = substitute;
         }
     }
     if let Verdict::Again(next) = &verdict
@@ -389,7 +428,7 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
         apart.predictors = node.anchors.store(&node.ledger, run, predictors).await;
     }
     if let Some(variances) = answer.variances.take() {
-        node.variances.store(&node.ledger, variances).await;
+        node.variances.store(&node.ledger, &run.dataset, variances).await;
     }
     if let Some(timeline) = answer.trace.take() {
         apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::quota::Resource;
 
 /// The last resort when voters are lost for good, as messages word it.
-const RECOVER: &str = "give up what only they had with `cholla recover` (see docs/operations.md)";
+const RECOVER: &str = "give up what only they had with `cholla recover`: stop a voter that has its log, and run \
+    `cholla recover --data ITS_FOLDER --voters ITS_ADDRESS,OTHER_ADDRESSES --accept-loss` (see docs/operations.md)";
 
 /// Why a call to the ledger was turned down. The record keeps recent refusals, so this is a stored type.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -222,6 +223,45 @@ pub enum Error {
         /// The limit.
         most_bytes: u64,
     },
+    /// A request that was refused has come again under its key.
+    #[error(
+        "a request with this idempotency key was refused as `{}`, and so is every later one; once the reason has gone, \
+         send it with a new key",
+        .0.code()
+    )]
+    WasRefused(Refusal),
+}
+
+/// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The quota may be raised.
+    OverQuota,
+    /// The cluster may grow.
+    TooLarge,
+    /// The id may be given out.
+    NotFound,
+    /// The name may get a token again.
+    RetiredName,
+}
+
+impl Refusal {
+    pub(crate) fn of(error: &Error) -> Option<Self> {
+        match error {
+            Error::NotFound(_) => Some(Self::NotFound),
+            Error::RetiredName => Some(Self::RetiredName),
+            _ => Some(Self::OverQuota).filter(|it| it.code() == error.code()),
+        }
+    }
+
+    fn code(self) -> &'static str {
+        match self {
+            Self::OverQuota => "over_quota",
+            Self::TooLarge => "too_large",
+            Self::NotFound => "not_found",
+            Self::RetiredName => "conflict",
+        }
+    }
 }
 
 /// What was not found.
@@ -264,6 +304,7 @@ impl Error {
             Self::FirstVotersAwaited(_) | Self::TooFewLogs | Self::RecordFull { .. } => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
+            Self::WasRefused(refusal) => refusal.code(),
             Self::Forbidden => "forbidden",
             Self::Revoked => "unauthorized",
             Self::KeyReused | Self::FitClosed | Self::OutOfTurn | Self::Superseded => "conflict",

@@ -36,7 +36,12 @@ impl Office {
                 Request::Read { query, hold, most_bytes, token } => {
                     (self.read(query, token, hold.min(self.context.config.beat())).await?, most_bytes)
                 }
-                Request::Beat(beat) => return self.beat(beat).await.map(Ok),
+                Request::Beat(beat) => {
+                    return match Box::pin(self.check_release(&beat.member)).await {
+                        Ok(()) => self.beat(beat).await.map(Ok),
+                        Err(refusal) => Some(Err(refusal)),
+                    };
+                }
                 Request::Timing(timing) => {
                     self.rates.lock().note(timing, Instant::now());
                     return Some(Ok(Reply::Done));
@@ -48,6 +53,7 @@ impl Office {
             };
             // A read waits too, since that is how a client learns that a result is saved.
             self.until_in_enough_zones().await?;
+            self.write_receipt().await?;
             let outcome = match outcome {
                 // Reading a page is dear, so it is done only for a caller who has waited its turn to have room for one.
                 Ok(Reply::Shelved(_)) if most_bytes < LONGEST_PAGE => {
@@ -81,6 +87,9 @@ impl Office {
             return Some(Err(full));
         }
         Box::pin(self.adopt_new_rules()).await;
+        if command.needs_format_19() && !self.voter.record.state().has_format_19() {
+            return Some(Err(Error::UpgradeAwaited));
+        }
         loop {
             match (self.propose_with(ticket, command.clone()).await?, &mut command) {
                 (
