@@ -41,8 +41,8 @@ class Map:
 
     def commands(self, *flags):
         """The GeoTIFF comes last, since a refusal ends the asking."""
-        regions = ["predict", *self.flags, *flags]
-        return {"regions": [*regions, "--regions=name"], "map": [*regions, f"--crs=EPSG:{self.code}", "--out", self.path]}
+        both = ["predict", *self.flags, *flags]
+        return {"regions": [*both, "--regions=name"], "map": [*both, f"--crs=EPSG:{self.code}", "--out", self.path]}
 
     def explains(self, refusal):
         return (self.is_damaged and "regions.json" in refusal) or (not self.is_projected and "that system" in refusal)

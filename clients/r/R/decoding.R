@@ -61,7 +61,8 @@ ascii_cells <- function(path, count) {
   mark <- numbers[which(words %in% c("nodata_value", "null:"))[1] + 1]
   scale <- prod(numbers[which(words == "multiplier:") + 1])
   # GDAL rounds the cells to single precision, but not the mark. That precision's end is written with any digits.
-  replace(cells, which(cells == mark | abs(cells / mark - 1) <= 2^-23 | abs(cells) > 1e38 & abs(mark) > 1e38), NA) * scale
+  is_empty <- cells == mark | abs(cells / mark - 1) <= 2^-23 | abs(cells) > 1e38 & abs(mark) > 1e38
+  replace(cells, which(is_empty), NA) * scale
 }
 
 # The variables that CF's attributes call the longitudes and latitudes of the cells along some `axes`, if it has both.
