@@ -136,7 +136,7 @@ test_that("new sites get the data's units and time zone", {
     fit <- fitted_to(formula, data)
     expect_equal(predict(fit, new)$mean, predict(fit)$mean[1:4], tolerance = 1e-6)
   }
-  fit <- fitted_to(value ~ day, data)
+  fit <- fitted_to(value ~ as.numeric(day), data)
   expect_equal(predict(fit, transform(new, day = format(day)))$mean, predict(fit)$mean[1:4], tolerance = 1e-6)
   refused(predict(fit, transform(new, day = when)), "as Date")
 })

@@ -212,9 +212,8 @@ impl Column<'_> {
 
     fn mark(&self) -> Result<Decimal> {
         let mark = self.mark_of_all_files()?;
-        self.refuse_to_overrule(mark)?;
         match self.census.doubts.against(mark).filter(|_| self.setting.options.decimal != Some(mark)) {
-            None => Ok(mark),
+            None => self.refuse_to_overrule(mark).map(|()| mark),
             Some(cell) => {
                 let [comma, point] = ["comma", "point"].map(|mark| self.option("decimal", mark));
                 let advice = format!("write all the files with one mark, and say {comma} or {point}");
