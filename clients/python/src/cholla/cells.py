@@ -208,6 +208,8 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
         return (native.convert_dtypes() if is_integer_dtype(native) else native).mask(is_code) if is_code.any() else native
     if found["holds"] == "numbers":
         return numbers
+    if native is None and found["are_numbers"] and found["values"]:
+        return _values(numbers, found)
     places = numbers.fillna(-1).to_numpy(int)
     is_category = native is not None and isinstance(native.dtype, pd.CategoricalDtype)
     labels = native.iloc[np.array(found["rows"], int) - 1] if native is not None and is_category else pd.Series(found["spellings"], dtype=str)

@@ -1,0 +1,13 @@
+# Python takes a Parquet folder's numbers for text
+
+**Found** by `tests/clients/test_files.py`, in a trial that sent single Parquet files to the one reader, as folders are.
+
+**How it showed.** A stored 2 did not match the level `02`, and a stored number was not refused where two levels had its value.
+
+**Cause.** Python kept the spellings of such labels, and forgot that they were numbers.
+
+**Fix.** They become numbers again.
+
+**Test.** `tests/bugs/clients/python_takes_a_parquet_folders_numbers_for_text.py`.
+
+The trial itself was dropped. The one reader does not hand over the order of categories, nor integers beyond 2^53 to compute with. Python's formulas have both from a single file, and would lose them in silence.
