@@ -392,7 +392,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
-- [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [An upgrade fails unfinished work that only just fitted](bug-upgrade-at-the-limit.md)
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
@@ -415,6 +415,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
 - [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
+- [Faulty sensors hid each other, and gross faults left a screening unfinished](bug-faults-hide-each-other.md)
+- [A screening gave too small a variance beside a fault](bug-variance-beside-a-fault.md)
+- [A small panel's second starts used up its limit of evaluations](bug-second-starts-use-up-the-limit.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
 - [No test noticed a missing term of the bound](bug-untested-terms.md)
@@ -424,8 +427,28 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [One wrong height got a layer of sites refused](bug-wrong-height.md)
+- [A prediction was refused for digits that it could do without](bug-digits-that-do-not-fit.md)
+- [Effects of several hundred sites outgrew a small node](bug-sums-kept-to-the-end.md)
+- [Seven more ways in which a plan and the cluster disagreed](bug-plan-and-cluster-disagree.md)
+- [The results of waiting fits took a voter beyond its memory](bug-results-of-waiting-fits.md)
 - [Three nodes waited after one lost disk](bug-two-voters-and-a-wiped-disk.md)
 - [`cholla up --nodes 2` did not come back after a folder was lost](bug-local-pair-lost-a-folder.md)
 - [A voter with a new address kept a stopped cluster down](bug-voter-moved-during-a-stop.md)
 - [A stranger at a voter's address kept a stopped cluster down](bug-stranger-at-a-voters-address.md)
 - [`cholla up` refused a folder that was recovered with five voters](bug-up-refuses-a-recovered-folder.md)
+- [A node of an earlier release joined after the upgrade](bug-earlier-release-returns.md)
+- [A part that was repeated after its upload had been finished was `not_found`](bug-part-after-finish.md)
+- [Upgrades broke what analysts had](bug-upgrades-break-sessions.md)
+- [The files in `deploy/` contradicted the manual](bug-deploy-files.md)
+- [A run that stands still while it prepares or saves holds up its gang](bug-run-stands-still.md)
+- [One link that drops full packets one way hangs evaluations](bug-one-way-mtu.md)
+- [A deleted dataset left its maps' variances on disk](bug-variances-outlast-their-dataset.md)
+- [A node with many files is slow to return](bug-slow-return.md)
+- [Subtotals and unnamed totals are fitted as sites](bug-totals-by-arithmetic.md)
+- [A period gains or loses a time when the clock changes](bug-periods-at-a-change-of-the-clock.md)
+- [A fit's parameters go to the other pollutant or kind of sensor](bug-parameters-lose-their-labels.md)
+- [Formulas take other hours than the data has](bug-formulas-misread-times.md)
+- [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
+- [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
+- [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

@@ -6,9 +6,18 @@ from pathlib import Path
 
 def another_build(binary: str, log: Path, folder: Path) -> str:
     """Writes the copy into the folder. A build is known by its hash, which is in the log of a node that it has run."""
-    mark = re.findall(rb"build\S*?=\S*?([0-9a-f]{64})", log.read_bytes())[0][:8]
+    mark = re.findall(rb"build\S*?[=:]\S*?([0-9a-f]{64})", log.read_bytes())[0][:8]
     program, copy = Path(binary).read_bytes(), folder / "another-build"
     assert mark in program
     copy.write_bytes(program.replace(mark, b"upgraded"))
     copy.chmod(0o700)
+    return str(copy)
+
+
+def without_the_newest_rules(binary: str, log: Path, folder: Path) -> str:
+    """Another build, which like an earlier release cannot read the command that puts this format's rules in force."""
+    copy = Path(another_build(binary, log, folder))
+    program = copy.read_bytes()
+    assert b"AdoptFor" in program
+    copy.write_bytes(program.replace(b"AdoptFor", b"Unheard_"))
     return str(copy)

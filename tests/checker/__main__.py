@@ -28,6 +28,7 @@ def parse_arguments():
     parser.add_argument("--minutes", type=float, help="draw faults, or those of --faults, for this long, and not each once")
     parser.add_argument("--grow", action="store_true", help="begin as one node, which the fault first_disk needs")
     parser.add_argument("--binary", default=default_binary())
+    parser.add_argument("--upgrade-from", help="an earlier release's program, which runs until rolling_upgrade")
     parser.add_argument("--out", type=Path, help="new folder for the record, the logs and the disks")
     parser.add_argument("flags", nargs="*", help="after --: more flags for every node")
     options = parser.parse_args()
@@ -36,6 +37,14 @@ def parse_arguments():
     if options.zones < 3 and set(options.faults or []) & set(racks.OF_ZONES):
         parser.error("the faults of a whole zone need --zones 3 or more")
     return options
+
+
+def with_twins_of_one_release(faults, run):
+    """Two releases need not agree in a factor's last bits, so what the earlier one computed gets no twin."""
+    for fault in faults:
+        yield fault
+        if fault == "rolling_upgrade":
+            run.survivors.clear()
 
 
 def main():
@@ -49,6 +58,8 @@ def main():
     faults = itertools.chain(["grow"] * options.grow, faults)
     print(f"seed {options.seed}, record in {folder}", flush=True)
     lab = Lab(options.binary, folder, wiring, options.flags, options.grow, options.zones, options.threads)
+    if options.upgrade_from:
+        lab.begin_with(options.upgrade_from)
     with lab, ThreadPoolExecutor(1) as pool:
         sites = {"analyst_sites": options.analyst_sites, "stored_sites": options.stored_sites}
         run = Run(lab.urls, lab.token, folder, options.seed, options.wide_sites, **sites)
@@ -59,7 +70,7 @@ def main():
             pass
         try:
             if not working.done():
-                harm.inflict(faults)
+                harm.inflict(with_twins_of_one_release(faults, run) if options.upgrade_from else faults)
         finally:
             run.stop()
         working.result()

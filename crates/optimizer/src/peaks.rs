@@ -18,7 +18,7 @@ const AS_HIGH: f64 = 0.02;
 pub struct Peaks {
     climbs: Vec<Climb>,
     /// Whether it has looked for [second starts](Self::try_again).
-    has_tried_again: bool,
+    pub has_tried_again: bool,
 }
 
 impl Peaks {
@@ -49,13 +49,6 @@ impl Peaks {
             let starts = component.second_starts(peak.value.model, &error, scales);
             self.climbs.extend(starts.iter().map(|start| top.anew_from(start)));
         }
-    }
-
-    /// Lets another climb take over from the highest.
-    pub fn replace_highest(&mut self, climb: Climb) {
-        let nth =
-            self.climbs.iter().position(|it| std::ptr::eq(it, self.highest())).expect("it is one of them");
-        self.climbs[nth] = climb;
     }
 
     pub fn first(&self) -> &Climb {

@@ -17,9 +17,10 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import cells, errors, extras, layers, longitudes, pollutants, regions, scales, sources
 from .cluster import Cluster, default_cluster
-from .covariance import Covariance, Parameters, Point, is_table
+from .covariance import Covariance, Nugget, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
 from .effects import RESERVED, split
+from .files import has_numbers
 from .fit import Fit
 from .kriging import krige
 from .marks import IN_TIME, Marks
@@ -453,13 +454,13 @@ class Model:
             **self._marks,
             "covariance": self.covariance.name,
             "name": str(self._spec.value),
-            "fixed": {name: float(value) for name, value in (fixed or {}).items()},
+            "fixed": {name: float(value) for name, value in self._by_label(fixed).items()},
             "start": {name: float(value) for name, value in (start or {}).items()},
             "standard_errors": standard_errors,
             "information": information,
             "intervals": [intervals] if isinstance(intervals, str) else list(intervals),
             "level": level,
-            "test": {name: float(value) for name, value in (test or {}).items()},
+            "test": {name: float(value) for name, value in self._by_label(test).items()},
             "max_evaluations": max_evaluations,
             "precision": self.precision,
             "method": self.method,
@@ -489,17 +490,32 @@ class Model:
         if json["state"] == "cancelled":
             raise errors.Cancelled(f"fit {fit} was cancelled")
         self._raise_if_failed(json)
-        found = json["state"], json["dataset"], json.get("covariance", "matern"), json.get("mean")
+        found = json["state"], json.get("covariance", "matern"), json.get("mean")
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
-        expected = "done", self._placement.dataset, self.covariance.name, self._mean.get("mean")
+        expected = "done", self.covariance.name, self._mean.get("mean")
         is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "transform"))
-        if found != expected or not is_centred_alike or not is_alike:
+        if found != expected or not is_centred_alike or not is_alike or not self._is_data(json["dataset"]):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
+        self._learn_of_effects()
         result = Fit(self, json, self.cluster.identity)
         for warning in result.warnings:
             warnings.warn(warning, errors.FitWarning, stacklevel=3)
         return result
+
+    def _is_data(self, dataset: str) -> bool:
+        """Whether a dataset has this model's numbers. Another version may have spelled them otherwise."""
+        if dataset == self._placement.dataset:
+            return True
+        listed = self.cluster.request("GET", f"/v1/datasets?from={dataset}&limit=1")["datasets"]
+        is_as_long = [(it["id"], it["n"]) for it in listed] == [(dataset, self.n)]
+        return is_as_long and has_numbers(self.cluster.download(dataset), self._data.table())
+
+    def _learn_of_effects(self) -> None:
+        """The cluster may give a fit effects, which the covariance does not describe if an earlier version saved it."""
+        if "with_effects" not in self._spec.covariance:
+            described = self.cluster.request("GET", f"/v1/covariances/{quote(self.covariance.name, safe='')}")
+            self._spec, self.covariance = replace(self._spec, covariance=described), Covariance(described)
 
     def predict(
         self,
@@ -687,22 +703,31 @@ class Model:
         )
 
     def _labelled(self, parameters: Parameters) -> Parameters:
-        parameters._levels = () if self._data.marks.nugget_by is None else tuple(self.nugget_levels)
+        parameters._levels = tuple(self.nugget_levels)
         return parameters
 
     def _parameters(self, point: Point) -> Parameters:
-        """A fit's nuggets follow their labels, which these rows may have fewer of."""
-        levels = point._levels if isinstance(point, Parameters) and self._data.marks.nugget_by is not None else ()
-        if isinstance(point, Parameters) and levels and (own := self.nugget_levels) != list(levels):
-            values = point._asdict()
-            names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
-            nuggets = [values.pop(name) for name in names[: len(levels)]]
-            for name, level, place in zip(names, own, Reader(self.cluster, self._spec.reading or {}).places(own, levels), strict=False):
-                if place < 0:
-                    raise errors.InvalidInput(f"the fit has no nugget for {level!r}, only for {list(levels)}; drop those rows, or fit again")
-                values[name] = nuggets[place]
-            point = values
-        return self.covariance.parameters(point)
+        named = point._asdict() if isinstance(point, Parameters) else point
+        return self.covariance.parameters(self._by_label(named) if isinstance(named, Mapping) else named)
+
+    def _by_label(self, given: Mapping[str, float] | None) -> dict[str, float]:
+        """A fit's nuggets follow their labels, which these rows may have fewer of. Its pollutants must keep their places."""
+        values = dict(given or {})
+        levels = next((list(it.levels) for it in values.values() if isinstance(it, Nugget)), [])
+        if not levels or (own := self.nugget_levels) in ([], levels):
+            return values
+        if self._data.marks.pollutant:
+            if any(str(it).lower() == str(other).lower() for it, other in zip(own, levels[::-1], strict=False)):
+                raise errors.InvalidInput(f"the fit has its pollutants in the order {levels}; keep that, or fit again")
+            return values
+        names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
+        nuggets = [values.pop(name, None) for name in names[: len(levels)]]
+        for name, level, place in zip(names, own, Reader(self.cluster, self._spec.reading or {}).places(own, levels), strict=False):
+            if place < 0:
+                raise errors.InvalidInput(f"the fit has no nugget for {level!r}, only for {levels}; drop those rows, or fit again")
+            if (nugget := nuggets[place]) is not None:
+                values[name] = nugget
+        return values
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
         point = {"covariance": self.covariance.name, "parameters": self._parameters(parameters)._asdict()}

@@ -2,14 +2,14 @@
 //!
 //! Each kind of trouble has a count of its own, so retries for memory do not use up those for accuracy.
 
-use check::{Checked, Probes, ProductRounding, TOLERANCE};
+use check::{Checked, NEAR_ZERO, Probes, ProductRounding, TOLERANCE};
 use graph::{Failure, Tally};
-use method::{Budget, Extent};
+use method::{Budget, Extent, PanelSize};
 use problem::Ordered;
 use problem::request::{Method, Places, Product};
 use queries::Gradient;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Digits};
 use super::verdict::{Refusal, Verdict};
 use crate::methods::algorithm;
 use crate::report::{Reason, Retry};
@@ -65,8 +65,11 @@ pub(crate) struct Failed<'a> {
     pub probes: Probes,
     /// The order in which it took the sites.
     pub order: &'a Ordered,
-    /// Whether it was by the filter, and the method for many stations can take the request and has not been tried.
-    pub may_go_by_modes: bool,
+    /// Its rows as they were counted, if it was by the filter, and the method for many stations can take the request and has
+    /// not been tried. The attempt itself may have only a guess.
+    pub panel_for_modes: Option<PanelSize>,
+    /// See [`method::Factor::forgoes_far_field`].
+    pub forgoes_far_field: bool,
     /// What it and all before it cost.
     pub spent: Tally,
 }
@@ -120,7 +123,7 @@ impl Failed<'_> {
                 ..self.next(reason)
             });
         }
-        let allowed = self.allowed(checked) - checked.other_rounding();
+        let allowed = checked.allowed() - checked.other_rounding();
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
         // The product by every entry is quadratic, so it is taken only where the far field's cannot pass and it can.
@@ -177,7 +180,7 @@ impl Failed<'_> {
     /// Its first pass missed, as `checked`, and memory ran out after the second had begun. Better regressions take far less
     /// memory than that pass, so the next attempt asks for more only if they cannot be had.
     pub fn short_of_a_second_pass(self, checked: &Checked) -> Verdict {
-        let factor = AIM * (self.allowed(checked) - checked.rounding_error) / checked.factor_error;
+        let factor = AIM * (checked.allowed() - checked.rounding_error) / checked.factor_error;
         if factor * MOST_TIGHTENING_FOR_MEMORY > 1.0 && checked.squared_norm() <= BEYOND_REACH * self.budget {
             // That budget stems from these probes, so it needs new ones.
             let (budget, probes, nth) =
@@ -203,8 +206,12 @@ impl Failed<'_> {
 
     /// Rounding may have spoilt a small variance. Nothing unless a method has more digits for this request.
     pub fn with_more_digits(self) -> Option<Verdict> {
-        let fallback = self.attempt.last_resort(self.order.rows.len())?;
-        Some(self.fall_back(Reason::Unpredictable, fallback))
+        let &Attempt { method, budget, nth, memory_factor, digits, .. } = self.attempt;
+        let fallback =
+            self.attempt.last_resort(self.order.rows.len()).filter(|_| digits != Digits::Forgone)?;
+        let attempt =
+            Attempt { digits: Digits::More { method, budget, nth, memory_factor }, ..self.attempt.clone() };
+        Some(Failed { attempt: &attempt, ..self }.fall_back(Reason::Unpredictable, fallback))
     }
 
     /// The bound on its gradient was `excess` times too wide. There is only one such retry, so it aims well below.
@@ -229,19 +236,13 @@ impl Failed<'_> {
         }
     }
 
-    /// The error that its log-likelihood may have.
-    fn allowed(&self, checked: &Checked) -> f64 {
-        let is_spared = self.attempt.request.map_only && self.attempt.has_use_without_loglik();
-        TOLERANCE
-            * if is_spared { checked.size_but_for_zero(self.order.rows.len()) } else { checked.loglik.abs() }
-    }
-
-    /// Whether it is a prediction with a log-likelihood near zero, on too many sites for any method to vouch for that.
+    /// Whether it is a prediction with a log-likelihood near zero, and no method has the digits to vouch for that.
     fn is_held_up_by_its_loglik(&self, checked: &Checked) -> bool {
         let sites = self.order.rows.len();
         self.attempt.has_use_without_loglik()
-            && self.allowed(checked) < TOLERANCE * checked.size_but_for_zero(sites)
-            && !algorithm(Method::DoubleDouble).exceeds_double(sites)
+            && checked.allowed() < TOLERANCE * (NEAR_ZERO * sites as f64)
+            && (self.attempt.algorithm().takes_panels()
+                || !algorithm(Method::DoubleDouble).exceeds_double(sites))
     }
 
     fn is_double(&self) -> bool {
@@ -303,8 +304,8 @@ impl Failed<'_> {
         match self.attempt.last_resort(self.order.rows.len()) {
             _ if otherwise == Refusal::Overflow => Verdict::Refused(otherwise),
             Some(fallback) => self.fall_back(reason, fallback),
-            None if self.may_go_by_modes && reason != Reason::Pivot => {
-                Verdict::Again(Attempt { memory_factor: 1.0, ..self.next(reason) }.by_modes())
+            None if let Some(panel) = self.panel_for_modes.filter(|_| reason != Reason::Pivot) => {
+                Verdict::Again(Attempt { panel, memory_factor: 1.0, ..self.next(reason) }.by_modes())
             }
             None => Verdict::Refused(otherwise),
         }
@@ -338,7 +339,8 @@ impl Failed<'_> {
         }
         let memory_factor = growth * memory_factor;
         let deflates = self.attempt.deflates && memory_factor <= MOST_MEMORY_TO_DEFLATE;
-        Verdict::Again(Attempt { memory_factor, deflates, ..self.next(reason) })
+        let outgrew_by_every_entry = self.forgoes_far_field;
+        Verdict::Again(Attempt { memory_factor, deflates, outgrew_by_every_entry, ..self.next(reason) })
     }
 
     /// The same again, with new probes unless it only lacked room.
@@ -428,6 +430,29 @@ impl Attempt {
         (shortages.count() < MOST_SHORTAGES).then(|| with(fitting)).filter(fits)
     }
 
+    /// What can follow the attempt `before` in its place, if the cluster cannot afford it.
+    ///
+    /// An attempt that passed its check can answer, with its bounds, in place of one with more digits. And the far field can replace
+    /// a product by every entry that was chosen for its speed, which keeps several times the copies of the vectors.
+    pub fn substitute(&self, before: &Self) -> Option<Self> {
+        if let Digits::More { method, budget, nth, memory_factor } = self.digits {
+            return Some(Self {
+                method,
+                budget,
+                nth,
+                memory_factor,
+                digits: Digits::Forgone,
+                ..self.clone()
+            });
+        }
+        (self.asks_for_more_than(before) && self.outgrew_by_every_entry && self.request.product.is_none())
+            .then(|| {
+                let mut next = Self { memory_factor: before.memory_factor, ..self.clone() };
+                next.request.product = Some(Product::FarField);
+                next
+            })
+    }
+
     /// Whether it follows an attempt by the same method that ran out of memory, and wants more.
     pub fn asks_for_more_than(&self, before: &Self) -> bool {
         self.method == before.method && self.memory_factor > before.memory_factor
@@ -480,7 +505,8 @@ mod tests {
             budget: 1e-6,
             probes: Probes::FEWEST,
             order: &order,
-            may_go_by_modes: false,
+            panel_for_modes: None,
+            forgoes_far_field: false,
             spent: Tally::default(),
         }) {
             Verdict::Again(next) => next,

@@ -171,7 +171,11 @@ impl Search {
         let rivals =
             values(climbs[1..].iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect());
         let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
-        Some(Start { model, correction, leads: Some(Leads { rivals, under, ends, doubtful }) })
+        Some(Start {
+            model,
+            correction,
+            leads: Some(Leads { rivals, under, ends, doubtful, has_tried_again: false }),
+        })
     }
 }
 
@@ -302,7 +306,9 @@ impl Round {
 
 fn on_threads<T: Send>(threads: usize, work: impl FnOnce() -> T + Send) -> T {
     let pool = ThreadPoolBuilder::new().num_threads(threads).spawn_handler(|thread| {
-        std::thread::Builder::new().spawn(geometry::metered(|| thread.run())).map(drop)
+        let watch = tile::watch::current();
+        let watched = || tile::watch::under(watch, || thread.run());
+        std::thread::Builder::new().spawn(geometry::metered(watched)).map(drop)
     });
     pool.build().expect("a node can start threads").install(work)
 }
