@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::{KeyPages, Lookup};
 use super::shelf::Reference;
+use crate::Refusal;
 use crate::admission::{Decision, Place};
 use crate::quota::{Amounts, Quotas};
 use crate::record::*;
@@ -118,12 +119,20 @@ pub enum Command {
     KeepEveryFile,
     /// From a member of a run that keeps losing nodes: its gang holds all the tiles before this rank.
     Headway { run: RunId, rank: u64 },
+    /// From the leader, once all members run format 19 or later. It implies [`KeepEveryFile`](Self::KeepEveryFile).
+    /// Each rule that is new in that format asks for [`State::has_format_19`](super::State::has_format_19).
+    AdoptFormat19,
 }
 
 impl Command {
     /// Whether a client may be told that what this does is saved.
     pub fn acknowledges(&self) -> bool {
         matches!(self, Self::Client { .. } | Self::Bearer { .. } | Self::Report { .. } | Self::Finish { .. })
+    }
+
+    /// Whether it may be logged only after [`Self::AdoptFormat19`].
+    pub fn needs_format_19(&self) -> bool {
+        matches!(self, Self::Client { order: Order::NoteRefusal(_), .. })
     }
 
     /// Whether it brings new work, which makes the ledger grow. What ends or deletes work does not.
@@ -213,6 +222,8 @@ pub enum Order {
     /// See [`Upload::doubts`].
     FinishUpload(UploadId, Option<Doubts>),
     CancelUpload(UploadId),
+    /// A node has refused the request with this key. Only the key is recorded.
+    NoteRefusal(Refusal),
 }
 
 /// Makes an order take effect once.
