@@ -258,7 +258,7 @@ def climb(draw):
             break
         needed, had, *_ = [int(size) for size in re.findall(r"(\d+) MiB", outcome.message)] + [0, 0]
         # Under four fifths of any further memory go to runs, and none while a node saves up for a workspace.
-        lacking = 1.25 * (needed - had) / draw.nodes if 0 < had < needed else mebibytes / 5
+        lacking = 1.25 * (needed - had) / draw.nodes if 0 < had <= needed else mebibytes / 5
         mebibytes += max(int(lacking), 64 if had == had_before else 8)
         had_before = had
     return outcomes
