@@ -88,6 +88,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [many-losses](many-losses.md) | a list of handovers, moving work before evicting, dividing a lost share, and evicting caches before failing |
 | [sharing](sharing.md) | shares and quotas, so that one analyst cannot stall the others |
 | [account](account.md) | one account for the memory, time and disk that a request can hold |
+| [tight-nodes](tight-nodes.md) | 300 draws on clusters that only just admit them, and the same on the release before |
 | [history](history.md) | keeping old results out of memory and snapshots |
 | [small-clusters](small-clusters.md) | when two or three voters can go on without an operator, the model that checks it, and the histories in which they cannot |
 | [cluster-identity](cluster-identity.md) | a key names one cluster, in place of guesses from seeds and timeouts; what became of each test |
