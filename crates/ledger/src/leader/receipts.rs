@@ -1,5 +1,8 @@
 //! Keeping the [receipt](crate::disk::receipt) of a local cluster of two. Other clusters have none.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
 use tokio::task::spawn_blocking;
 
 use super::Office;
@@ -14,11 +17,21 @@ impl Office {
         if *written < needed {
             let last = self.voter.record.last()?;
             let voters = self.voter.record.membership().voter_ids().collect();
-            let receipt = Receipt { lineage: self.voter.lineage, voters, last };
-            spawn_blocking(move || receipt.keep(&path)).await.ok()?.ok()?;
+            if self.are_the_pair(&voters) {
+                let receipt = Receipt { lineage: self.voter.lineage, voters, last };
+                spawn_blocking(move || receipt.keep(&path)).await.ok()?.ok()?;
+            } else {
+                self.void_receipt().await?;
+            }
             *written = Some(last);
         }
         Some(())
+    }
+
+    /// Any other voter would write no receipt while it leads.
+    fn are_the_pair(&self, voters: &BTreeSet<SocketAddr>) -> bool {
+        let is_local = |voter| voter == &self.context.address || self.context.config.seeds.contains(voter);
+        voters.len() == 2 && voters.iter().all(is_local)
     }
 
     /// For a change of voters, after which a node that writes no receipt may lead.
