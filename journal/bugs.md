@@ -392,7 +392,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A screening diverged where the model was a little off](bug-screening-diverges.md)
 - [A replacement was ready before it had its vote](bug-ready-before-its-vote.md)
 - [On unequal nodes, `too_large` names less than the cluster has](bug-too-large-on-unequal-nodes.md)
-- [An upgrade fails unfinished work that only just fitted (open)](bug-upgrade-at-the-limit.md)
+- [An upgrade fails unfinished work that only just fitted](bug-upgrade-at-the-limit.md)
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
@@ -424,3 +424,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [A node of an earlier release joined after the upgrade](bug-earlier-release-returns.md)
+- [A part that was repeated after its upload had been finished was `not_found`](bug-part-after-finish.md)
+- [Upgrades broke what analysts had](bug-upgrades-break-sessions.md)
+- [The files in `deploy/` contradicted the manual](bug-deploy-files.md)
