@@ -428,3 +428,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that was repeated after its upload had been finished was `not_found`](bug-part-after-finish.md)
 - [Upgrades broke what analysts had](bug-upgrades-break-sessions.md)
 - [The files in `deploy/` contradicted the manual](bug-deploy-files.md)
+- [Repairs ended at the sixteenth full disk](bug-many-full-disks.md)
+- [Accepted work used up the ledger's reserve](bug-accepted-work-on-full-disks.md)
+- [Acknowledged parts were shown as missing after a restart](bug-parts-missing-after-a-restart.md)

@@ -476,9 +476,11 @@ fn decode<T: DeserializeOwned>(status: u16, body: &[u8]) -> Result<T, Error> {
 
 /// This client sends only the fields of its own release. So a node that does not know one is earlier, and another may do.
 fn blame_the_release(error: Error) -> Error {
-    let unknown = error.message.split_once("unknown field `").and_then(|(_, rest)| rest.split_once("`, expected"));
+    let unknown =
+        error.message.split_once("unknown field `").and_then(|(_, rest)| rest.split_once("`, expected"));
     let Some((field, _)) = unknown.filter(|_| error.code == Code::InvalidInput) else { return error };
-    let message = format!("a node runs an earlier release, which lacks `{field}`; try again when it has been upgraded");
+    let message =
+        format!("a node runs an earlier release, which lacks `{field}`; try again when it has been upgraded");
     Error::new(Code::Unavailable, message)
 }
 

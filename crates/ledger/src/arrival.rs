@@ -124,7 +124,9 @@ impl Drop for Arrival {
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
             let _turn = turn.lock().await;
-            while ledger.write(Command::EndArrival(id)).await.is_err() && !ledger.is_stopped() {}
+            // Full disks refuse the end only of an upload that has not begun.
+            let is_unsettled = |error| error != Error::DisksFull && !ledger.is_stopped();
+            while ledger.write(Command::EndArrival(id)).await.is_err_and(is_unsettled) {}
         });
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use record::state::Reply;
 use record::{Assignments, Hindrance, Member, MemberId, RunId};
@@ -12,6 +13,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
+use crate::disk::store::Store;
 use crate::route::Router;
 use crate::wire::{Beat, Request};
 
@@ -56,7 +58,9 @@ impl Presence {
             let leaving = self.hindrance.borrow().is_some();
             let (is_disabled, mut health) = (context.is_disabled(), *context.health.lock());
             health.is_sick |= is_disabled;
-            health.is_full = context.store.lock().as_ref().is_some_and(|store| store.is_full());
+            let store = context.store.lock().clone();
+            store.iter().for_each(Store::look_at_the_disk);
+            health.is_full = store.as_ref().is_some_and(Store::is_full);
             let beat = Beat {
                 member: Member { peer, disk: context.disk, profile, leaving },
                 version,
@@ -64,7 +68,14 @@ impl Presence {
                 health,
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
             };
-            let reply = match router.ask(Request::Beat(beat)).await {
+            // The leader goes on filling the reserve until it hears of that.
+            let filled =
+                OptionFuture::from(store.as_ref().filter(|_| !health.is_full).map(Store::until_full));
+            let outcome = tokio::select! {
+                outcome = router.ask(Request::Beat(beat)) => outcome,
+                Some(()) = filled => continue,
+            };
+            let reply = match outcome {
                 Ok(reply) => reply,
                 Err(_) if context.stop.is_cancelled() => return,
                 Err(why) => {

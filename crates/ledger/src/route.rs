@@ -100,18 +100,24 @@ impl Router {
             Request::Read { hold, .. } => *hold + config.beat() * 2,
             Request::Write { .. } => config.beat() * 3,
         };
-        // A leader of format 17 cannot read a heartbeat that tells of a full disk. So only the first try tells of it.
-        let mut first = None;
+        // A leader of format 17 cannot read a heartbeat that tells of a full disk. While there may be one, only the first
+        // try tells of it.
+        let (mut candid, mut is_first) = (None, true);
         if let Request::Beat(beat) = &mut request
             && beat.health.is_full
         {
-            first = Some(Request::Beat(beat.clone()));
+            candid = Some(Request::Beat(beat.clone()));
             beat.health.is_full = false;
         }
+        let is_past_format_17 = || {
+            let voter = self.context.voter.borrow().clone();
+            voter.is_some_and(|voter| voter.record.state().rules_in_force().is_some())
+        };
         let tries = async {
             loop {
                 let mut proven = self.proven.subscribe();
-                match self.try_once(first.take().as_ref().unwrap_or(&request), each_try).await {
+                let candid = candid.as_ref().filter(|_| std::mem::take(&mut is_first) || is_past_format_17());
+                match self.try_once(candid.unwrap_or(&request), each_try).await {
                     Some(Err(Error::Unavailable)) | None => {}
                     Some(outcome) => return outcome,
                 }

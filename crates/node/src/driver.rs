@@ -39,8 +39,11 @@ pub async fn run(node: Arc<Node>, drive: Drive) {
                 Err(Halt::Failed(error)) => Ok(Err(error)),
                 Err(Halt::Ledger(error)) => Err(error),
             };
-        let recorded = async { node.ledger.finish_fit(drive.fit, records::encode(&result?)).await }.await;
-        match recorded {
+        let recorded = async {
+            let result = records::encode(&result?);
+            persist(|| node.ledger.finish_fit(drive.fit, result.clone())).await
+        };
+        match recorded.await {
             Ok(_) => std::future::pending().await,
             Err(error) => tracing::debug!(fit = drive.fit, %error, "the search will be replayed"),
         }

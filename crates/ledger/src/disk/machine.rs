@@ -231,6 +231,8 @@ impl RaftSnapshotBuilder<Types> for Builder {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let copy = self.copy.clone();
         let (meta, snapshot) = spawn_blocking(move || copy.into_snapshot()).await?;
+        // Until then the log just stays.
+        self.store.make_room_for(snapshot.len()).await?;
         seals::check(self.copy.state.records())?;
         self.store.write(archive::with_snapshot(&self.store, meta.clone(), snapshot.clone())?).await?;
         Ok(Snapshot { meta, snapshot })

@@ -8,7 +8,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tokio::sync::watch;
 
 use super::pulse::Pulse;
 
@@ -22,13 +24,23 @@ const BLOCK: u64 = 512;
 pub struct Reserve {
     file: File,
     pulse: Pulse,
+    pub gauge: Arc<Gauge>,
+}
+
+/// What other threads see of the reserve, and ask of it.
+#[derive(Default)]
+pub struct Gauge {
     /// Whether the disk is too full to make the reserve whole.
-    pub is_short: Arc<AtomicBool>,
+    pub is_short: watch::Sender<bool>,
+    /// The bytes of a value that waits to be written, or zero.
+    pub awaited: AtomicU64,
+    /// The longest value for which there is room even if the reserve is short.
+    pub longest: AtomicU64,
 }
 
 impl Reserve {
     pub fn of(path: &Path, pulse: Pulse) -> io::Result<Self> {
-        Ok(Self { file: File::options().write(true).open(path)?, pulse, is_short: Arc::default() })
+        Ok(Self { file: File::options().write(true).open(path)?, pulse, gauge: Arc::default() })
     }
 
     /// Makes the reserve whole after the file has grown or shrunk. For a file that `has_no_log`, it only looks whether it
@@ -38,7 +50,9 @@ impl Reserve {
             true => free_bytes(&self.file) < LEAST,
             false => self.make_whole().is_err_and(|error| is_lack_of_room(&error)),
         });
-        if !self.is_short.swap(is_short, Relaxed) && is_short {
+        if self.gauge.is_short.send_if_modified(|was| std::mem::replace(was, is_short) != is_short)
+            && is_short
+        {
             tracing::error!("the disk is too full for the ledger's reserve");
         }
     }
@@ -46,7 +60,11 @@ impl Reserve {
     fn make_whole(&self) -> io::Result<()> {
         let metadata = self.file.metadata()?;
         let (length, held) = (metadata.len(), metadata.blocks() * BLOCK);
-        let wanted = length + length.clamp(LEAST, LONGEST_GROWTH);
+        // redb gives a value a power of two, and grows the file by twice that if doubling is not enough.
+        let awaited = self.gauge.awaited.load(Relaxed).next_power_of_two();
+        let wanted = length + length.clamp(LEAST, LONGEST_GROWTH).max(2 * awaited);
+        // A short reserve has gone into the last doubling, so most of the file's second half is free.
+        self.gauge.longest.store(length.clamp(LEAST / 2, LONGEST_GROWTH) / 8, Relaxed);
         if held >= wanted {
             Ok(())
         } else if free_bytes(&self.file) >= wanted - held {

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -24,7 +25,7 @@ use twox_hash::XxHash3_64;
 
 use super::checked::CheckedFile;
 use super::pulse::Pulse;
-use super::reserve::Reserve;
+use super::reserve::{Gauge, Reserve};
 use crate::directory::Directory;
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
@@ -39,6 +40,7 @@ const PAGES: TableDefinition<(u64, u64), &[u8]> = TableDefinition::new("pages");
 const VALUES: TableDefinition<&str, &[u8]> = TableDefinition::new("values");
 
 const QUEUED_WRITES: usize = 1024;
+const ROOM_PAUSE: Duration = Duration::from_millis(250);
 
 /// Tells one raising of a fence from the next.
 pub type Raising = u64;
@@ -96,7 +98,7 @@ pub struct Store {
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
     pub scarred: bool,
     pub pulse: Pulse,
-    is_full: Arc<AtomicBool>,
+    gauge: Arc<Gauge>,
 }
 
 impl Contents {
@@ -183,16 +185,39 @@ impl Store {
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let is_only_copy = contents.directory.voters.len() == 1;
         let (reserve, has_log) = (Reserve::of(&path, pulse.clone())?, contents.last_log_id().is_some());
-        let is_full = reserve.is_short.clone();
+        let gauge = reserve.gauge.clone();
         let writer = move || write_all(database, queue, is_only_copy, (reserve, has_log));
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, is_full })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, gauge })
     }
 
     /// Whether the disk is too full for the file's [reserve](super::reserve).
     pub fn is_full(&self) -> bool {
-        self.is_full.load(Ordering::Relaxed)
+        *self.gauge.is_short.borrow()
+    }
+
+    pub async fn until_full(&self) {
+        drop(self.gauge.is_short.subscribe().wait_for(|&is_short| is_short).await);
+    }
+
+    /// Has [`is_full`](Self::is_full) brought up to date soon, though nothing is written.
+    pub fn look_at_the_disk(&self) {
+        if self.jobs.capacity() == QUEUED_WRITES {
+            drop(self.jobs.try_send(Job::Write(Vec::new(), Box::new(drop))));
+        }
+    }
+
+    /// Waits until the file can take a value of so many `bytes`. A write that fails would close the store.
+    pub async fn make_room_for(&self, bytes: usize) -> io::Result<()> {
+        self.gauge.awaited.store(bytes as u64, Relaxed);
+        self.write(Vec::new()).await?;
+        while self.is_full() && self.gauge.longest.load(Relaxed) < bytes.next_power_of_two() as u64 {
+            tokio::time::sleep(ROOM_PAUSE).await;
+            self.write(Vec::new()).await?;
+        }
+        self.gauge.awaited.store(0, Relaxed);
+        Ok(())
     }
 
     /// Makes the place of a new file, and fails if the folder has one.
@@ -445,6 +470,7 @@ fn write_all(
             tracing::error!(error, "cannot write the ledger's file; is the disk full?");
             open = false;
         }
+        reserve.top_up(!has_log);
         waiting.into_iter().for_each(|done| done(result.clone().map_err(io::Error::other)));
         for (ids, done) in reads {
             let pages = read_pages(&database, &ids).map_err(|error| {
@@ -454,7 +480,6 @@ fn write_all(
             });
             drop(done.send(pages.and_then(|pages| pages.ok_or(io::ErrorKind::NotFound.into()))));
         }
-        reserve.top_up(!has_log);
     }
     // The lock on the file must be gone before anyone hears that the store is closed.
     drop(database);

@@ -11,6 +11,7 @@ pub(crate) mod forgetting;
 mod pages;
 mod probing;
 mod requests;
+mod room;
 #[cfg(test)]
 mod tests;
 mod upgrades;
@@ -39,6 +40,7 @@ use self::complaints::Complaints;
 use self::detector::Detector;
 use self::pages::PageReader;
 pub use self::requests::LONGEST_PAGE;
+use self::room::Room;
 pub use self::upgrades::proofread;
 use crate::clock::time_of_day;
 use crate::context::Context;
@@ -70,6 +72,7 @@ pub struct Office {
     benched: Mutex<BTreeMap<SocketAddr, Instant>>,
     /// Whether each other build knows a format's rules.
     known_formats: Mutex<BTreeMap<(String, u32), bool>>,
+    room: Room,
     ended: CancellationToken,
 }
 
@@ -121,6 +124,7 @@ impl Office {
             history: Mutex::default(),
             benched: Mutex::default(),
             known_formats: Mutex::default(),
+            room: Room::default(),
             ended: CancellationToken::new(),
         }
     }
@@ -405,7 +409,7 @@ impl Office {
         } else {
             appoint_heirs(damaged, &mut self.of_any_build(&nodes, now))
         };
-        if !repairs.is_empty() {
+        if !repairs.is_empty() || self.are_disks_full() {
             return repairs;
         }
         let cuts = self.complaints.lock().cuts();

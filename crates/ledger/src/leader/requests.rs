@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::BoxFuture;
-use record::state::{Command, KeyPages, Lookup, Outcome, Query, Reply, Ticket, Topic};
+use record::state::{Command, Decision, KeyPages, Lookup, Outcome, Query, Reply, Ticket, Topic};
 use record::{Digest, Hindrance, MemberId};
 use tokio::time::timeout;
 
@@ -79,9 +79,18 @@ impl Office {
         if command.record().is_some_and(|sealed| record::unseal(sealed).is_none()) {
             return Some(Err(Error::BrokenSeal));
         }
-        if command.brings_work() && self.are_disks_full() {
-            return Some(Err(Error::DisksFull));
-        }
+        let _turn = match self.room_for(&command).await {
+            Ok(turn) => turn,
+            Err(full) => {
+                // It waits with the others, and frees its nodes meanwhile.
+                if let Command::Report { member, run, .. } = command
+                    && self.voter.record.state().takes_part(member, run)
+                {
+                    drop(Box::pin(self.propose(Command::Admit(vec![Decision::Recall(run)]))).await?);
+                }
+                return Some(Err(full));
+            }
+        };
         if let Err(full) = self.voter.record.state().check_room_for(&command, self.voter.record.bytes()) {
             return Some(Err(full));
         }
@@ -127,12 +136,15 @@ impl Office {
     async fn read_record(&self, query: &Query, token: Option<Digest>, hold: Duration) -> Option<Outcome> {
         self.confirm().await?;
         let look = || {
-            let state = self.voter.record.state();
+            let (stamp, state) = (self.stamp(), self.voter.record.state());
             token.iter().try_for_each(|token| state.check_token(token))?;
             if let Query::FilesBeingCopied { heard_within, refuser } = *query {
                 let (detector, now) = (self.detector.lock(), std::time::Instant::now());
                 let is_heard = |id| detector.has_heard_within(id, heard_within, now);
                 return Ok(Reply::Count(state.files_being_copied(is_heard, refuser)));
+            }
+            if let Query::Uploads(caller) = query {
+                return Ok(Reply::Uploads(state.show_uploads(caller, stamp)));
             }
             state.answer(query, self.context.address)
         };

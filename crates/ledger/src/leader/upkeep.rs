@@ -14,15 +14,6 @@ const HOLD_PATIENCE: Duration = Duration::from_secs(300);
 const PARTS_PATIENCE: Duration = Duration::from_secs(3_600);
 
 impl Office {
-    /// Whether the voters that have room are no majority. What is left of the others' reserves is then kept for deletions.
-    pub(super) fn are_disks_full(&self) -> bool {
-        let voters = Vec::from_iter(self.voter.record.membership().voter_ids());
-        let (state, detector) = (self.voter.record.state(), self.detector.lock());
-        let present = Vec::from_iter(voters.iter().filter_map(|voter| state.member_at(voter)));
-        let full = present.iter().filter(|member| detector.health(member.peer.id).is_full).count();
-        full > 0 && present.len() - full <= voters.len() / 2
-    }
-
     pub(super) async fn keep_tidy(&self) {
         let config = &self.context.config;
         let (mut noticed, mut renewals, mut changes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());

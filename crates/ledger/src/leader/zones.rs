@@ -76,10 +76,11 @@ impl Office {
                 }
                 let is_time = calm_since.elapsed() > config.failure_timeout
                     || put_off_since.is_some_and(|it| it.elapsed() > config.failure_timeout * LONGEST_UNREST);
-                if looked_at == state.copies_disturbed() && !(is_time && put_off_since.is_some()) {
+                let version = state.copies_disturbed().map(|index| (index, state.weight_of_stalls()));
+                if looked_at == version && !(is_time && put_off_since.is_some()) {
                     continue;
                 }
-                looked_at = state.copies_disturbed();
+                looked_at = version;
                 put_off_since = (!is_time).then(|| put_off_since.unwrap_or_else(Instant::now));
                 let due = state.missing_copies().filter(|copy| is_time || copy.is_urgent);
                 Vec::from_iter(due.map(|copy| (copy.hash, copy.member)))

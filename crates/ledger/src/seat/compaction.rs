@@ -5,15 +5,18 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
+use crate::raft::entries_kept;
 use crate::voter::Voter;
 
-/// Takes a snapshot after every [`Config::snapshot_bytes`]. Returns when Raft has stopped.
+/// Takes a snapshot after every [`Config::snapshot_bytes`], and sooner on a full disk. Returns when Raft has stopped.
 pub async fn keep_compacting(config: &Config, voter: &Voter) -> Option<()> {
     // What came after the snapshot before last is kept, for followers that are a little behind.
     let mut previous = None;
     loop {
-        let began_at = voter.record.bulk();
-        while voter.record.bulk() - began_at < config.snapshot_bytes {
+        let (began_at, first) = (voter.record.bulk(), voter.record.state().index());
+        let is_cramped =
+            || voter.store.is_full() && voter.record.state().index() > first + entries_kept(config);
+        while voter.record.bulk() - began_at < config.snapshot_bytes && !is_cramped() {
             sleep(config.tick()).await;
         }
         let index = voter.record.state().index();

@@ -125,6 +125,10 @@ impl Disk {
         self.ailments.unless_hung(|| fs::metadata(self.path(hash))).is_ok()
     }
 
+    pub fn check_room_for(&self, size: u64) -> io::Result<()> {
+        self.ailments.unless_hung(|| check_room(&self.folder, size))
+    }
+
     /// The whole file, if it is there and undamaged.
     pub fn read(&self, hash: &Digest) -> Option<Verified> {
         Verified::open_watched(&self.path(hash), *hash, &self.ailments).ok()

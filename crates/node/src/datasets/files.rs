@@ -241,6 +241,15 @@ impl Files {
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
     }
 
+    /// Fails if this node's disk is known to be too full for a file of this `size`.
+    pub async fn check_room_for(&self, size: u64) -> io::Result<()> {
+        let disk = self.disk.clone();
+        tokio::select! {
+            room = blocking(move || disk.check_room_for(size)) => room,
+            () = self.disk.ailments.next_hang() => Ok(()),
+        }
+    }
+
     /// Whether this node's disk has a file with this name, sound or not.
     pub async fn has(&self, hash: Digest) -> bool {
         let disk = self.disk.clone();

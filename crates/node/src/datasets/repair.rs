@@ -13,9 +13,6 @@ use super::library::Datasets;
 use super::spread::Sources;
 
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
-/// A node stays unready for this long while a file has one copy, and its disk cannot take the second. That stops a rollout
-/// before it wipes the last.
-const LAST_COPY_PATIENCE: Duration = Duration::from_secs(3_600);
 const GLANCE: Duration = Duration::from_millis(250);
 
 impl Datasets {
@@ -79,6 +76,12 @@ impl Datasets {
         if is_holder && !dataset.unsound.contains(&me) {
             self.report_damage(hash, &error).await?;
         }
+        let refuse = |error| {
+            refused.notify_one();
+            api::Error::new(Code::Unavailable, error)
+        };
+        // Or all the full nodes would fetch it again and again, and keep its source from the one that has room.
+        self.files.check_room_for(dataset.size).await.map_err(refuse)?;
         let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
         let shortages = self.ailments().shortages();
         let file = tokio::select! {
@@ -86,7 +89,7 @@ impl Datasets {
             () = self.follow_arrival(&hash) => None,
         };
         let saved = self.files.save(file.ok_or_else(|| self.files.why_not_fetched(shortages))?, date).await;
-        saved.inspect_err(|_| refused.notify_one()).map_err(|error| api::Error::new(Code::Unavailable, error))
+        saved.map_err(refuse)
     }
 
     /// Notes progress whenever more of a file has arrived. It never returns.
@@ -138,8 +141,8 @@ impl Datasets {
             return Ok(0);
         }
         drop(self.repairs.has_declared.subscribe().wait_for(|&has| has).await);
-        let uptime = self.repairs.started.elapsed();
-        let refuser = (uptime < LAST_COPY_PATIENCE).then(|| self.endpoint.me().id);
+        // No lapse of time excuses it from a file's second copy, or a rollout would go on to wipe the first.
+        let (uptime, refuser) = (self.repairs.started.elapsed(), Some(self.endpoint.me().id));
         // This node may replace a member that has only just stopped, at another address.
         let files = self.ledger.files_being_copied(uptime, refuser).await?;
         self.repairs.has_caught_up.fetch_or(files == 0, Relaxed);

@@ -59,7 +59,8 @@ pub async fn ready(app: App) -> Reply<Ready> {
         awaited.map_err(|_| catching_up("it is telling the cluster which files it has"))??
     {
         return Err(catching_up(&format!(
-            "copies of {files} files are still being made or checked; if that lasts, its disk may be full"
+            "copies of {files} files are still being made or checked; if that lasts, its disk may be full \
+             while a file has one copy; make room, or add a node that has some"
         )));
     }
     Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))

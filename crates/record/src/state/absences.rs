@@ -10,6 +10,8 @@ use crate::admission::{Absent, Gone};
 use crate::record::*;
 
 const ABSENCES_KEPT: usize = 1024;
+/// The milliseconds for which a member that has gone is taken to be restarting.
+pub(super) const RESTART: Stamp = 30_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Absence {
@@ -78,6 +80,10 @@ impl State {
     pub fn absent(&self, now: Stamp) -> Absent {
         let gone = |it: &Absence| Gone { memory: it.memory, since: it.since.unwrap_or(now) };
         Absent { members: self.absences.iter().map(gone).collect(), now }
+    }
+
+    pub(super) fn has_just_gone(&self, disk: DiskId, now: Stamp) -> bool {
+        self.absences.iter().any(|it| it.disk == disk && it.since.is_none_or(|since| now < since + RESTART))
     }
 
     /// The members that take work, with those that have gone and have not been replaced.

@@ -14,7 +14,9 @@ impl State {
     }
 
     pub(super) fn adopt_format_19(&mut self) {
-        self.has_format_19 = true;
+        if !std::mem::replace(&mut self.has_format_19, true) {
+            self.presume_ignored_stalls();
+        }
         self.keep_every_file();
     }
 

@@ -135,20 +135,6 @@ impl Command {
         matches!(self, Self::Client { order: Order::NoteRefusal(_), .. })
     }
 
-    /// Whether it brings new work, which makes the ledger grow. What ends or deletes work does not.
-    pub fn brings_work(&self) -> bool {
-        use Order::*;
-        match self {
-            Self::Client { order, .. } | Self::Bearer { order, .. } => {
-                matches!(
-                    order,
-                    CreateFit { .. } | CreateSearch { .. } | LendFit { .. } | Submit { .. } | OpenUpload(_)
-                )
-            }
-            _ => false,
-        }
-    }
-
     /// The bytes in those of its parts whose length a client decides.
     pub fn bulk(&self) -> usize {
         match self {

@@ -13,8 +13,6 @@ use super::parts::Whole;
 use crate::record::*;
 use crate::{Error, Kind};
 
-/// Stalled fetches of one file that are made up for. Or a file with no source would be asked of every member.
-pub(super) const MOST_STALLED: usize = 16;
 /// A member is told of this many of its fetches at a time.
 const FETCHES_SHOWN: usize = 32;
 
@@ -245,15 +243,6 @@ impl State {
         copies
     }
 
-    pub(super) fn discount_copy(&mut self, id: MemberId, hash: Digest) {
-        let Some(file) = self.files.get_mut(&hash) else { return };
-        if file.fetching.contains(&id) && file.stalled.len() < MOST_STALLED {
-            file.stalled.insert(id);
-            self.touch(id);
-            self.replenish(Some(hash));
-        }
-    }
-
     /// A disk that comes back may be an old one, so its new incarnation looks for each file again.
     pub(super) fn recheck_copies(&mut self, id: MemberId) {
         for hash in self.held_by(self.members[&id].member.disk) {
@@ -342,7 +331,7 @@ impl State {
         let is_stuck = |hash: &Digest| {
             let file = &self.files[hash];
             file.stalled.contains(&enrolled.member.peer.id)
-                || file.stalled.len() >= MOST_STALLED
+                || self.ignores_stalls_of(file)
                 || self.sources(file).next().is_none()
         };
         let mut owed = Vec::from_iter(&enrolled.fetches);

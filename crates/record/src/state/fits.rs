@@ -396,9 +396,13 @@ impl State {
         Ok(Subject::Fit(fit))
     }
 
+    pub(super) fn is_at_work(&self, fit: FitId) -> bool {
+        self.active.contains_key(&fit) || (self.series(fit).spec.is_some() && self.series(fit).is_open())
+    }
+
     pub(super) fn delete_fit(&mut self, caller: &Caller, fit: FitId) -> Result<Subject, Error> {
         let series = self.check_fit(caller, fit)?;
-        if self.active.contains_key(&fit) || (series.spec.is_some() && series.state == FitState::Open) {
+        if self.is_at_work(fit) {
             return Err(Error::FitAtWork);
         }
         self.refund(&series.owner.clone(), &[(Resource::Fits, 1), (Resource::Storage, series.charged)]);

@@ -4,7 +4,7 @@
 //! an unfinished upload. Leaving, readiness and the status all judge by [`State::kept_files`].
 
 use super::State;
-use super::datasets::{File, MOST_STALLED};
+use super::datasets::File;
 use super::parts::Whole;
 use crate::record::*;
 
@@ -25,8 +25,7 @@ impl State {
     pub(super) fn depends_on(&self, disk: DiskId) -> Option<Hindrance> {
         let is_scarce = |file: &&File| {
             let sure = |source: &&Member| !source.leaving && !file.fetching.contains(&source.peer.id);
-            let staying = Vec::from_iter(self.sources(file).filter(sure));
-            staying.len() < FEWEST_STAYING || self.lack_a_second_zone(file, &staying)
+            self.are_too_few(file, &Vec::from_iter(self.sources(file).filter(sure)))
         };
         let held = self.kept_files().map(|(_, file)| file).filter(|file| file.holders.contains(&disk));
         let scarce = Vec::from_iter(held.filter(is_scarce));
@@ -39,21 +38,30 @@ impl State {
         dataset.map(Hindrance::Copies).or(upload.map(Hindrance::Parts)).or(backup)
     }
 
+    /// Whether a file would not be safe on these members alone.
+    pub(super) fn are_too_few(&self, file: &File, holders: &[&Member]) -> bool {
+        holders.len() < FEWEST_STAYING || self.lack_a_second_zone(file, holders)
+    }
+
     /// How many files lack a copy that is still to be expected. None is expected of a file that no member has, nor from a
-    /// member that has tried in vain. A copy counts only if its member `is_heard`, since a dead one is not evicted at once.
+    /// member that is passed over. A copy counts only if its member `is_heard`, since a dead one is not
+    /// evicted at once.
     ///
     /// But the `refuser` is not excused from a file that has a single copy.
     pub fn files_being_copied(&self, is_heard: impl Fn(MemberId) -> bool, refuser: Option<MemberId>) -> u64 {
+        let suspects = self.suspects();
         let awaits_a_copy = |file: &File| {
-            let able = self.members().filter(|member| self.can_hold(member, &file.stalled));
-            let sure = self.sure_holders(file).filter(|member| self.can_hold(member, &file.stalled));
+            let passed_over = self.passed_over(file, &suspects);
+            let able = self.members().filter(|member| self.can_hold(member, &passed_over));
+            let sure = self.sure_holders(file).filter(|member| self.can_hold(member, &passed_over));
             sure.filter(|member| is_heard(member.peer.id)).count() < able.take(COPIES).count()
-                && file.stalled.len() < MOST_STALLED
+                && !self.ignores_stalls_of(file)
                 && self.sound_sources(file).next().is_some()
         };
         let is_left_alone = |file: &File| {
-            let others = self.sound_sources(file).filter(|member| Some(member.peer.id) != refuser);
-            refuser.is_some_and(|it| file.stalled.contains(&it)) && others.count() == 1
+            refuser.is_some_and(|it| file.stalled.contains(&it))
+                && self.sound_sources(file).any(|member| Some(member.peer.id) != refuser)
+                && self.sure_holders(file).count() < FEWEST_STAYING
         };
         self.kept_files().filter(|(_, file)| awaits_a_copy(file) || is_left_alone(file)).count() as u64
     }

@@ -35,6 +35,12 @@ impl State {
         }
     }
 
+    pub(super) fn has_on_loan(&self, owner: &str, loan: LoanId) -> bool {
+        self.fits.values().any(|it| it.loan == Some(loan) && it.owner == owner)
+            || self.unfinished.values().any(|it| it.loan == Some(loan) && it.owner == owner)
+            || self.lent.iter().any(|(&id, loans)| loans.contains(&loan) && self.dataset(id).owner == owner)
+    }
+
     /// Even an operator ends only their own.
     pub(super) fn end_loan(&mut self, caller: &Caller, loan: LoanId) -> Result<Subject, Error> {
         let fits =

@@ -18,6 +18,7 @@ mod keys;
 mod load;
 mod loans;
 mod members;
+mod needs;
 mod numbering;
 mod parts;
 #[cfg(test)]
@@ -32,6 +33,7 @@ mod size;
 mod spread;
 #[cfg(test)]
 mod spread_tests;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod tickets;
@@ -47,6 +49,7 @@ use serde::{Deserialize, Serialize};
 pub use self::command::{Command, Key, Order, Reply};
 pub use self::forgetting::Remains;
 pub use self::keys::{KeyPages, Lookup};
+pub use self::needs::Need;
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
 pub use self::spread::MissingCopy;

@@ -32,8 +32,8 @@ pub enum Whole {
 /// An upload whose parts are still arriving.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Unfinished {
-    owner: String,
-    loan: Option<LoanId>,
+    pub owner: String,
+    pub loan: Option<LoanId>,
     most_rows: usize,
     pub parts: Vec<Option<Digest>>,
     /// That of the first part to arrive.
@@ -266,6 +266,15 @@ impl State {
         self.suffice(&disks)
     }
 
+    /// Whether an acknowledged part has to be sent again. It does not while the cluster can mend it unaided, or while a
+    /// holder has been away for no longer than a restart takes.
+    fn is_lost(&self, file: &File, now: Stamp) -> bool {
+        match self.sound_sources(file).next() {
+            Some(_) => !self.is_saved(file) && !file.stalled.is_empty(),
+            None => !file.holders.difference(&file.unsound).any(|&disk| self.has_just_gone(disk, now)),
+        }
+    }
+
     pub(super) fn own_upload(&self, caller: &Caller, id: UploadId) -> Result<&Unfinished, Error> {
         self.unfinished.get(&id).filter(|it| it.owner == caller.owner).ok_or(Error::NotFound(Kind::Upload))
     }
@@ -289,16 +298,16 @@ impl State {
         own.map(|(_, parts)| parts).ok_or(Error::NotFound(Kind::Upload))
     }
 
-    /// Those that the caller may see.
-    pub(super) fn show_uploads(&self, caller: &Caller) -> Vec<Progress> {
+    /// Those that the caller may see. `now` is on the leader's clock.
+    pub fn show_uploads(&self, caller: &Caller, now: Stamp) -> Vec<Progress> {
         let visible = self.unfinished.iter().filter(|(_, upload)| caller.may_see(&upload.owner));
-        visible.filter_map(|(&id, _)| self.show_upload(id).ok()).collect()
+        visible.filter_map(|(&id, _)| self.show_upload(id, now).ok()).collect()
     }
 
-    pub(super) fn show_upload(&self, id: UploadId) -> Result<Progress, Error> {
+    pub(super) fn show_upload(&self, id: UploadId, now: Stamp) -> Result<Progress, Error> {
         let (owner, parts) = self.parts_of(id).ok_or(Error::NotFound(Kind::Upload))?;
         let numbered = parts.iter().enumerate().filter_map(|(nth, hash)| Some((nth, &self.files[&(*hash)?])));
-        let saved = BTreeMap::from_iter(numbered.filter(|(_, file)| self.is_saved(file)));
+        let saved = BTreeMap::from_iter(numbered.filter(|(_, file)| !self.is_lost(file, now)));
         Ok(Progress {
             id,
             owner: owner.clone(),

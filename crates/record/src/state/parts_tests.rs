@@ -89,7 +89,8 @@ fn a_part_that_has_lost_its_disks_is_missing_again() {
     let holders = Vec::from_iter(state.files[&[1; 32]].holders.iter().copied());
     state.obey_leader(Command::Evict(holders));
     state.send_part("ann", (id, 1), 2).unwrap();
-    assert_eq!(state.show_upload(id).unwrap().missing, [0]);
+    assert!(state.show_upload(id, absences::RESTART - 1).unwrap().missing.is_empty());
+    assert_eq!(state.show_upload(id, absences::RESTART).unwrap().missing, [0]);
     assert_eq!(state.on_behalf_of("ann", Order::FinishUpload(id, None)), Err(Error::TooFewCopies));
     assert_eq!(state.send_part("ann", (id, 0), 3), Err(Error::PartDiffers));
     state.send_part("ann", (id, 0), 1).unwrap();
@@ -151,7 +152,7 @@ proptest! {
         let (mut state, all) = (cluster(4, None, 9 * MIB), Vec::from_iter((0..4).map(|content| [content; 32])));
         for (is_ann, step) in steps {
             let name = if is_ann { "ann" } else { "bob" };
-            let own = state.show_uploads(&analyst(name));
+            let own = state.show_uploads(&analyst(name), 0);
             let upload = |nth: usize| own.get(nth % own.len().max(1)).map_or(0, |it| it.id);
             match step {
                 Step::Open(parts) => _ = state.open_parts(name, parts),

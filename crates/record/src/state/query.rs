@@ -149,7 +149,7 @@ impl State {
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
             Query::UploadTargets(hash) => Reply::Targets(self.upload_targets(*hash), self.copies_required()),
             Query::Surplus(beside) => Reply::Condemned(self.surplus(beside)),
-            Query::Uploads(caller) => Reply::Uploads(self.show_uploads(caller)),
+            Query::Uploads(caller) => Reply::Uploads(self.show_uploads(caller, self.now)),
             Query::UploadAsAWhole(caller, id) => {
                 let parts =
                     self.own_upload(caller, *id)?.all_parts()?.iter().map(|it| self.show_file(it)).collect();
@@ -279,7 +279,7 @@ impl State {
             Subject::Evaluation((id, seq)) if seq >= self.series(id).submitted() => {
                 return Err(Error::NotFound(Kind::Evaluation));
             }
-            Subject::Upload(id) => Reply::Upload(self.show_upload(id)?),
+            Subject::Upload(id) => Reply::Upload(self.show_upload(id, self.now)?),
             Subject::Nothing => Reply::Done,
             Subject::AtWork => return Err(Error::WasAtWork),
             Subject::Missing(kind) => return Err(Error::NotFound(kind)),

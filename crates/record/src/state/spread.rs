@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::State;
 use super::datasets::File;
+use super::stalls::Suspects;
 use crate::placement::{Candidate, Ring, STRIPES, stripe, team_size, zones_required};
 use crate::record::*;
 
@@ -31,11 +32,21 @@ pub struct MissingCopy {
 struct Rings<'a> {
     state: &'a State,
     made: BTreeMap<(BTreeSet<MemberId>, usize), Ring>,
+    suspects: Option<Suspects>,
 }
 
-impl Rings<'_> {
-    fn without(&mut self, stalled: &BTreeSet<MemberId>, size: usize) -> &Ring {
-        self.made.entry((stalled.clone(), size)).or_insert_with(|| self.state.ring_without(stalled, size))
+impl<'a> Rings<'a> {
+    fn of(state: &'a State) -> Self {
+        Self { state, made: BTreeMap::new(), suspects: None }
+    }
+
+    fn around(&mut self, file: &File, size: usize) -> &Ring {
+        let state = self.state;
+        let passed_over = match file.stalled.is_empty() {
+            true => BTreeSet::new(),
+            false => state.passed_over(file, self.suspects.get_or_insert_with(|| state.suspects())),
+        };
+        self.made.entry((passed_over, size)).or_insert_with_key(|(those, _)| state.ring_without(those, size))
     }
 }
 
@@ -48,7 +59,7 @@ impl State {
 
     /// The copies that would give every file a team that is well spread, and every part the team of its stripe.
     pub fn missing_copies(&self) -> impl Iterator<Item = MissingCopy> {
-        let mut rings = Rings { state: self, made: BTreeMap::new() };
+        let mut rings = Rings::of(self);
         let mut missing = Vec::new();
         for (&hash, file) in self.files.iter().filter(|(_, file)| !file.datasets.is_empty()) {
             let parts = if file.parts.is_empty() { &[hash][..] } else { &file.parts };
@@ -63,7 +74,7 @@ impl State {
 
     /// Most uploads reach their whole team, and then the leader need not look at every file again.
     pub(super) fn lacks_a_copy(&self, hash: Digest) -> bool {
-        let mut rings = Rings { state: self, made: BTreeMap::new() };
+        let mut rings = Rings::of(self);
         !self.files[&hash].within.is_empty()
             || !self.copies_missing_from(&[Some(hash)], &mut rings).is_empty()
     }
@@ -74,7 +85,10 @@ impl State {
         let mut teams: [Vec<SocketAddr>; STRIPES] = Default::default();
         for (nth, hash) in parts.iter().enumerate().filter_map(|(nth, hash)| Some((nth, (*hash)?))) {
             let (file, of_stripe) = (&self.files[&hash], &mut teams[stripe(nth)]);
-            let (present, ring) = (self.incumbents(file), rings.without(&file.stalled, size));
+            if self.is_sought_in_vain(file) {
+                continue;
+            }
+            let (present, ring) = (self.incumbents(file), rings.around(file, size));
             let team = match [&of_stripe[..], &present].concat() {
                 none if none.is_empty() => self.team_for(hash, ring),
                 incumbents => ring.place(None, &incumbents),

@@ -193,3 +193,86 @@ proptest! {
         prop_assert_eq!(said.vital_zones, BTreeSet::from_iter(vital));
     }
 }
+
+impl State {
+    /// One round of repairs, in which only the members `with_room` can take a file. Returns whether anything happened.
+    fn repair_once(&mut self, with_room: &[MemberId]) -> bool {
+        let copies = Vec::from_iter(self.missing_copies().map(|copy| (copy.hash, copy.member)));
+        self.obey_leader(Command::Copy(copies));
+        let before = self.index;
+        for (member, enrolled) in self.members.clone() {
+            for hash in enrolled.fetches {
+                if with_room.contains(&member) {
+                    self.obey_leader(Command::Holds { member, hash, era: self.files[&hash].era });
+                } else if !self.files[&hash].stalled.contains(&member) {
+                    self.obey_leader(Command::Lacks { member, hash });
+                }
+            }
+        }
+        self.index > before
+    }
+
+    /// Members 0, 1 and 2 hold all the files.
+    fn with_three_holders(members: u64, files: usize) -> Self {
+        let mut state = Self::of((0..members).map(|id| member(id, None)));
+        state.copy_all();
+        state.obey_leader(Command::AdoptFormat19);
+        (0..files).for_each(|_| _ = state.upload_to(vec![0, 1, 2]).unwrap());
+        state
+    }
+
+    fn settle(&mut self, with_room: &[MemberId]) {
+        assert!((0..1000).any(|_| !self.repair_once(with_room)), "the repairs never end");
+    }
+
+    fn fewest_copies(&self) -> Option<usize> {
+        self.files.values().map(|file| self.sound_sources(file).count()).min()
+    }
+}
+
+#[test]
+fn a_successor_is_ready_just_when_it_has_the_copies_however_many_disks_are_full() {
+    let (mut state, mut with_room) = (State::with_three_holders(80, 5), [0, 1, 2]);
+    state.settle(&with_room);
+    for (nth, successor) in (100..103).enumerate() {
+        state.obey_leader(Command::Evict(vec![std::mem::replace(&mut with_room[nth], successor)]));
+        state.obey_leader(Command::Join(member(successor, None)));
+        while state.files_being_copied(|_| true, Some(successor)) > 0 {
+            assert!(state.repair_once(&with_room));
+        }
+        assert_eq!(state.fewest_copies(), Some(3));
+    }
+}
+
+#[test]
+fn a_member_that_was_passed_over_is_asked_once_it_has_room() {
+    let mut state = State::with_three_holders(40, 1);
+    state.obey_leader(Command::Evict(vec![2]));
+    state.settle(&[0, 1]);
+    (0..50).for_each(|_| _ = state.upload_to(vec![0, 1]).unwrap());
+    state.settle(&[0, 1]);
+    let stalls: usize = state.files.values().map(|file| file.stalled.len()).sum();
+    assert!(stalls <= 38 + 2 * 50, "{stalls} stalls, so full members were asked for file after file");
+    assert_eq!(state.files_being_copied(|_| true, Some(30)), 0);
+
+    let weight = state.weight_of_stalls();
+    state.repair_once(&[0, 1, 30]);
+    assert_ne!(state.weight_of_stalls(), weight);
+    state.settle(&[0, 1, 30]);
+    assert_eq!(state.fewest_copies(), Some(3));
+}
+
+#[test]
+fn a_last_copy_is_offered_to_every_member_and_a_lost_file_to_few() {
+    let mut state = State::with_three_holders(60, 3);
+    state.obey_leader(Command::Evict(vec![1, 2]));
+    let mut lost = state.clone();
+    state.settle(&[0]);
+    assert!((3..60).all(|full| state.files_being_copied(|_| true, Some(full)) == 3));
+    assert_eq!(state.files_being_copied(|_| true, Some(0)), 0);
+
+    lost.obey_leader(Command::Evict(vec![0]));
+    lost.settle(&[]);
+    assert!(lost.files.values().all(|file| file.stalled.len() < 20));
+    assert_eq!(lost.files_being_copied(|_| true, Some(3)), 0);
+}
