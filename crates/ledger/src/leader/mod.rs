@@ -10,6 +10,7 @@ mod detector;
 pub(crate) mod forgetting;
 mod pages;
 mod probing;
+mod receipts;
 mod requests;
 mod room;
 #[cfg(test)]
@@ -45,7 +46,7 @@ pub use self::upgrades::proofread;
 use crate::clock::time_of_day;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::raft::Proposal;
+use crate::raft::{LogId, Proposal};
 use crate::survey::{is_within_reach, knock};
 use crate::voter::Voter;
 
@@ -70,6 +71,8 @@ pub struct Office {
     history: Mutex<History>,
     /// The nodes that could not be taught the log, and when.
     benched: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// The last entry that this office has put in the receipt.
+    receipted: tokio::sync::Mutex<Option<LogId>>,
     /// Whether each other build knows a format's rules.
     known_formats: Mutex<BTreeMap<(String, u32), bool>>,
     room: Room,
@@ -123,6 +126,7 @@ impl Office {
             rates: Mutex::default(),
             history: Mutex::default(),
             benched: Mutex::default(),
+            receipted: tokio::sync::Mutex::default(),
             known_formats: Mutex::default(),
             room: Room::default(),
             ended: CancellationToken::new(),

@@ -149,14 +149,14 @@ pub struct State {
     /// How far the ids of uploads are ahead of the log's index.
     #[serde(default, skip_serializing_if = "is_default")]
     uploads_skipped: u64,
-    /// See [`Query::CutOffUploads`].
-    #[serde(default, skip_serializing_if = "is_default")]
-    cut_off_uploads: BTreeSet<Digest>,
     #[serde(default, skip_serializing_if = "is_default")]
     has_format_19: bool,
     /// Each owner's latest uploads in parts that have become datasets, newest first.
     #[serde(default, skip_serializing_if = "is_default")]
     finished: BTreeMap<String, VecDeque<(UploadId, DatasetId)>>,
+    /// See [`Query::CutOffUploads`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    cut_off_uploads: BTreeSet<Digest>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
