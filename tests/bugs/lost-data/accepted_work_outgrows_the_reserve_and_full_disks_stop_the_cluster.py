@@ -26,7 +26,8 @@ def futile(nth):
         ("POST", "/v1/datasets", b"x,y,value\nno,number,here\n"),
     ][nth % 3]
     answer = patiently(lambda: nodes.request(method, path, body, key=f"{nth:0100}"), 0)
-    assert answer.code in ("not_found", "invalid_input", "unavailable"), answer
+    if answer.code not in ("not_found", "invalid_input") and "disks are full" not in answer.message:
+        verdict(True, f"on full disks, {method} {path} is refused with: {answer}")
     return answer.message
 
 
@@ -52,7 +53,12 @@ with Nodes(3, seeds=3) as nodes, contextlib.ExitStack() as stack:
         return "disks are full" in str(patiently(lambda: nodes.new_fit(dataset), 0))
 
     wait_until(refuses_new_work, "the ledger to need its reserve", 300)
+    queued = []
     while (status := demand("GET", "/v1/status?usage=false"))["running"]:
+        queued.append(status["queued"])
+        if queued.count(status["queued"]) > 120:
+            verdict(True, "on full disks, runs are neither saved nor queued again")
+        fill(nodes, ALL)
         time.sleep(1)
     demand("GET", f"/v1/fits/{fit}/evaluations/0")
     demand("DELETE", f"/v1/datasets/{unwanted[0]}")

@@ -79,6 +79,7 @@ pub async fn order(
     {
         return saved.ok_or_else(silent)?;
     }
+    let _turn = files.turn_to_push(file.hash, holder).await;
     for offset in (0..file.size).step_by(calls::CHUNK) {
         let bytes = files.clone().chunk(file.hash, offset).await.ok_or(NOT_FETCHED)?;
         let is_last = offset + bytes.len() as u64 == file.size;

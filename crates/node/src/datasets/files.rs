@@ -77,6 +77,8 @@ struct Slot {
     asked: AtomicU64,
     /// How many chunks have come from other nodes.
     received: AtomicU64,
+    /// Turns at sending it to each holder.
+    pushes: Mutex<HashMap<SocketAddr, Arc<tokio::sync::Mutex<()>>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -239,6 +241,12 @@ impl Files {
             }
         };
         saved.inspect_err(|error| tracing::warn!(%error, "cannot save a dataset"))
+    }
+
+    /// A `holder` keeps one draft of a file for each sender, so uploads of the same file must send it in turn.
+    pub async fn turn_to_push(&self, hash: Digest, holder: SocketAddr) -> tokio::sync::OwnedMutexGuard<()> {
+        let turns = self.slot(hash).pushes.lock().entry(holder).or_default().clone();
+        turns.lock_owned().await
     }
 
     /// Fails if this node's disk is known to be too full for a file of this `size`.
