@@ -13,6 +13,9 @@ use super::library::Datasets;
 use super::spread::Sources;
 
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
+/// A node stays unready for this long while a file has one copy, and no disk can take the second. That stops a rollout
+/// before it wipes the last.
+const LAST_COPY_PATIENCE: Duration = Duration::from_secs(3_600);
 const GLANCE: Duration = Duration::from_millis(250);
 
 impl Datasets {
@@ -141,8 +144,8 @@ impl Datasets {
             return Ok(0);
         }
         drop(self.repairs.has_declared.subscribe().wait_for(|&has| has).await);
-        // No lapse of time excuses it from a file's second copy, or a rollout would go on to wipe the first.
-        let (uptime, refuser) = (self.repairs.started.elapsed(), Some(self.endpoint.me().id));
+        let uptime = self.repairs.started.elapsed();
+        let refuser = (uptime < LAST_COPY_PATIENCE).then(|| self.endpoint.me().id);
         // This node may replace a member that has only just stopped, at another address.
         let files = self.ledger.files_being_copied(uptime, refuser).await?;
         self.repairs.has_caught_up.fetch_or(files == 0, Relaxed);
