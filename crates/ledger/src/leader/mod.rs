@@ -413,7 +413,7 @@ impl Office {
         } else {
             appoint_heirs(damaged, &mut self.of_any_build(&nodes, now))
         };
-        if !repairs.is_empty() || self.are_disks_full() {
+        if !repairs.is_empty() || !self.has_room_for_outcomes() {
             return repairs;
         }
         let cuts = self.complaints.lock().cuts();
