@@ -12,6 +12,7 @@ mod pages;
 mod probing;
 mod receipts;
 mod requests;
+mod room;
 #[cfg(test)]
 mod tests;
 mod upgrades;
@@ -40,6 +41,7 @@ use self::complaints::Complaints;
 use self::detector::Detector;
 use self::pages::PageReader;
 pub use self::requests::LONGEST_PAGE;
+use self::room::Room;
 pub use self::upgrades::proofread;
 use crate::clock::time_of_day;
 use crate::context::Context;
@@ -73,6 +75,7 @@ pub struct Office {
     receipted: tokio::sync::Mutex<Option<LogId>>,
     /// Whether each other build knows a format's rules.
     known_formats: Mutex<BTreeMap<(String, u32), bool>>,
+    room: Room,
     ended: CancellationToken,
 }
 
@@ -125,6 +128,7 @@ impl Office {
             benched: Mutex::default(),
             receipted: tokio::sync::Mutex::default(),
             known_formats: Mutex::default(),
+            room: Room::default(),
             ended: CancellationToken::new(),
         }
     }
@@ -409,7 +413,7 @@ impl Office {
         } else {
             appoint_heirs(damaged, &mut self.of_any_build(&nodes, now))
         };
-        if !repairs.is_empty() {
+        if !repairs.is_empty() || !self.has_room_for_outcomes() {
             return repairs;
         }
         let cuts = self.complaints.lock().cuts();
