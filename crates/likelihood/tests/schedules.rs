@@ -317,10 +317,13 @@ fn a_run_that_outlasts_each_of_its_nodes_ends_with_the_same_bits() {
             Loss { handover, at: at(from), noticed_within: 0, crashed: true }
         };
         trial.faults.losses = (0..LOSSES).map(loss).collect();
-        let (answer, harmed, _) = record(&trial, &problem, &attempt).unwrap();
-        assert!(harmed.elapsed < at(LOSSES / 2), "{:?} ended only once the losses had", attempt.method());
-        assert_eq!((answer.checksum, answer.loglik), (expected.checksum, expected.loglik));
-        assert_eq!(answer.gradient, expected.gradient);
+        for are_nodes_full in [false, true] {
+            trial.faults.are_nodes_full = are_nodes_full;
+            let (answer, harmed, _) = record(&trial, &problem, &attempt).unwrap();
+            assert!(harmed.elapsed < at(LOSSES / 2), "{:?} ended only once the losses had", attempt.method());
+            assert_eq!((answer.checksum, answer.loglik), (expected.checksum, expected.loglik));
+            assert_eq!(answer.gradient, expected.gradient);
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-"""A node that returns checks or fetches all its files before it is ready. With 2,000 short ones that took over a minute.
+"""A node that returns checks or fetches all its files before it is ready. With 2,000 that took over a minute.
 
 Each waited for three syncs, and only four did so at once. Here every sync of a file or folder takes 200 ms, and what is
 judged is how many files the node has in hand at once, and how many syncs it spends on each.

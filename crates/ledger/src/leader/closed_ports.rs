@@ -36,6 +36,8 @@ impl Office {
     /// Calls one member after another, and each time those that were uncallable. The `predecessor` comes first, since it may
     /// have made way for just that reason.
     pub(super) async fn keep_calling_members(&self, predecessor: Option<SocketAddr>) {
+        // It is then evicted at once, and needs a moment to join again.
+        sleep(self.context.config.beat()).await;
         for peer in self.other_members(|peer| Some(peer.address) == predecessor) {
             self.call_member(peer, FAILED_ROUNDS / 2).await;
         }

@@ -29,6 +29,8 @@ pub struct Faults {
     pub losses: Vec<Loss>,
     /// When every node is [short of memory](crate::Engine::set_frugal).
     pub shortage: Range<Time>,
+    /// Whether no node has memory for spares. Each then has a [cellar](crate::Cellar), which spoils a few.
+    pub are_nodes_full: bool,
 }
 
 /// A node that handles no event for a while.

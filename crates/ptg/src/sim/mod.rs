@@ -1,5 +1,6 @@
 //! Real engines on a simulated clock and network. A seed replays a run exactly.
 
+mod cellar;
 mod faults;
 
 use std::cmp::Reverse;
@@ -94,7 +95,7 @@ pub struct Simulation<K: Costs> {
     measures: Measures,
 }
 
-impl<K: Costs> Simulation<K> {
+impl<K: Costs + 'static> Simulation<K> {
     /// Sets up each of the [machines](Faults::machines), from its own graph and kernel.
     pub fn new(nodes: impl Iterator<Item = (Arc<K::Graph>, K)>, cluster: Cluster, faults: Faults) -> Self {
         let machine = |(node, (graph, kernel))| Machine {
@@ -119,6 +120,9 @@ impl<K: Costs> Simulation<K> {
         };
         for node in 0..simulation.machines.len() {
             simulation.schedule(0, node, Event::Tick);
+            if simulation.faults.are_nodes_full {
+                cellar::fill(&mut simulation.machines[node].engine);
+            }
             let losses = simulation.faults.losses.clone();
             for (loss, version) in losses.iter().take_while(|loss| loss.handover.from != node).zip(1..) {
                 let heard = loss.at + simulation.rng.random_range(0..=loss.noticed_within);
