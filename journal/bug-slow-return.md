@@ -6,6 +6,9 @@
 
 **Fix.** Up to 32 short files are in hand at once, or still four long ones. Copies that are saved together share the syncs of their folder (`node/src/datasets/names.rs`).
 
+That was not enough. In the next long run a wiped node still got only about 32 files a second: its assignments name 32 at a time, and under load each round through the ledger took a second.
+So a node that owes more now asks for up to 1,024 short ones, and works on 192 at once (`keep_working_ahead` in `repair.rs`). Longer assignments would have been simpler, but they are sent again at every change.
+
 **Test.** `hangs/a_node_with_many_files_is_slow_to_return`, and [the long runs](half-broken-runs.md).
 
 Cost: a disk that hangs can hold 40 threads, not 16.

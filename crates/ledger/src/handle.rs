@@ -298,6 +298,11 @@ impl Ledger {
         self.context.directory.borrow().lineage.is_some_and(|lineage| lineage.includes(position))
     }
 
+    /// Some of the files of up to `longest` bytes that this node is to fetch or check, beyond those in its assignments.
+    pub async fn later_fetches(&self, longest: u64) -> Result<Vec<Dataset>, Error> {
+        expect!(self.read(Query::LaterFetches { member: self.me(), longest }).await, Datasets)
+    }
+
     /// Whether a dataset exists only for loans, and goes with the last of them.
     pub async fn is_lent(&self, id: DatasetId) -> Result<bool, Error> {
         expect!(self.read(Query::IsLent(id)).await, Flag)

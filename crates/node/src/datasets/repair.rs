@@ -5,17 +5,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use api::Code;
+use futures_util::{StreamExt, stream};
 use ledger::{Dataset, Digest};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::library::Datasets;
+use super::repairs::SHORT;
 use super::spread::Sources;
 
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
 /// A node stays unready for this long while a file has one copy, and its disk cannot take the second. That stops a rollout
 /// before it wipes the last.
 const LAST_COPY_PATIENCE: Duration = Duration::from_secs(3_600);
+/// Copies beyond the assigned ones that are being made, or reported to the ledger.
+const MOST_AHEAD: usize = 192;
 const GLANCE: Duration = Duration::from_millis(250);
 
 impl Datasets {
@@ -56,6 +60,20 @@ impl Datasets {
         tokio::select! {
             () = copying => {}
             () = owning_up => {}
+        }
+    }
+
+    /// Assignments name only a few copies at a time, and on a busy cluster the next few can take a second to come. So a node
+    /// that owes many asks for the short ones, and tries each once. What fails is left to [`Self::repair`].
+    pub(super) async fn keep_working_ahead(&self) {
+        let mut assignments = self.ledger.assignments();
+        while assignments.wait_for(|now| now.owed_copies > now.fetches.len()).await.is_ok() {
+            let files = Box::pin(self.ledger.later_fetches(SHORT)).await.unwrap_or_default();
+            let hold = |file: Dataset| async move { self.hold(&file, &Notify::new()).await.is_ok() };
+            let held: Vec<_> = stream::iter(files).map(hold).buffer_unordered(MOST_AHEAD).collect().await;
+            if !held.contains(&true) {
+                sleep(REPAIR_PAUSE).await;
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 /// A short one only waits, for the network and for syncs that it can share with the others.
 const COPIES_AT_ONCE: usize = 32;
 /// A copy counts once for each this many bytes, up to [`MOST_COUNTED`] times.
-const SHORT: u64 = 128 << 10;
+pub(super) const SHORT: u64 = 128 << 10;
 const MOST_COUNTED: u64 = 8;
 const LACKS_AT_ONCE: usize = 16;
 

@@ -42,7 +42,13 @@ impl Datasets {
                 hashes.clear();
             }
         };
-        tokio::join!(rounds, doubts, self.keep_probing(), self.keep_declaring(least_rest));
+        tokio::join!(
+            rounds,
+            doubts,
+            self.keep_probing(),
+            self.keep_working_ahead(),
+            self.keep_declaring(least_rest)
+        );
     }
 
     /// Checks every copy at once when the disk dies, hangs or turns up empty. The next round may be days away.
@@ -68,6 +74,10 @@ impl Datasets {
     }
 
     pub(super) async fn report_damage(&self, hash: Digest, error: &io::Error) -> Result<(), ledger::Error> {
+        // It may have been deleted since it was listed.
+        if !self.ledger.condemned(&[hash]).await?.is_empty() {
+            return Ok(());
+        }
         let file = blake3::Hash::from(hash);
         tracing::warn!(%file, %error, "a copy of a dataset is damaged or missing, and will be fetched again");
         self.damage_found.fetch_add(1, Ordering::Relaxed);
@@ -81,11 +91,7 @@ impl Datasets {
         for hash in held.into_iter().filter(is_chosen) {
             let is_ordered = self.ledger.assignments().borrow().fetches.iter().any(|it| it.hash == hash);
             if !is_ordered && let Err(error) = self.inspect(hash, pause).await {
-                // It may have been deleted during the round.
-                has_told_all &= match self.ledger.condemned(&[hash]).await {
-                    Ok(condemned) => !condemned.is_empty() || self.report_damage(hash, &error).await.is_ok(),
-                    Err(_) => false,
-                };
+                has_told_all &= self.report_damage(hash, &error).await.is_ok();
             }
         }
         has_told_all

@@ -17,6 +17,7 @@ use crate::{Error, Kind};
 pub(super) const MOST_STALLED: usize = 16;
 /// A member is told of this many of its fetches at a time.
 const FETCHES_SHOWN: usize = 32;
+const LATER_FETCHES_SHOWN: usize = 1_024;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Recorded {
@@ -345,6 +346,14 @@ impl State {
                 || file.stalled.len() >= MOST_STALLED
                 || self.sources(file).next().is_none()
         };
+        self.fetches_in_order(enrolled).into_iter().take_while(move |hash| {
+            let has_place = places > 0;
+            places = if is_stuck(hash) { places + 1 } else { places.saturating_sub(1) };
+            has_place
+        })
+    }
+
+    fn fetches_in_order<'a>(&self, enrolled: &'a Enrolled) -> Vec<&'a Digest> {
         let mut owed = Vec::from_iter(&enrolled.fetches);
         owed.sort_by_cached_key(|&hash| {
             let file = &self.files[hash];
@@ -354,11 +363,15 @@ impl State {
                 XxHash3_64::oneshot_with_seed(!enrolled.member.disk, hash),
             )
         });
-        owed.into_iter().take_while(move |hash| {
-            let has_place = places > 0;
-            places = if is_stuck(hash) { places + 1 } else { places.saturating_sub(1) };
-            has_place
-        })
+        owed
+    }
+
+    /// A page of the fetches that come after those that a member is told of, of files up to the `longest`.
+    pub(super) fn later_fetches(&self, id: MemberId, longest: u64) -> Vec<Dataset> {
+        let Some(enrolled) = self.members.get(&id) else { return Vec::new() };
+        let later = self.fetches_in_order(enrolled).into_iter().skip(self.next_fetches(enrolled).count());
+        let short = later.filter(|&hash| self.files[hash].size <= longest);
+        short.take(LATER_FETCHES_SHOWN).map(|hash| self.show_file(hash)).collect()
     }
 
     /// Tells every member that may be looking for the file that its sources have changed.

@@ -108,6 +108,12 @@ pub enum Query {
     CutOffUploads,
     /// Whether a dataset exists only for loans.
     IsLent(DatasetId),
+    /// Some of the files that a member is to fetch or check, beyond those in its assignments.
+    LaterFetches {
+        member: MemberId,
+        /// In bytes.
+        longest: u64,
+    },
 }
 
 impl Query {
@@ -132,6 +138,7 @@ impl State {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::CutOffUploads => Reply::Condemned(self.cut_off_uploads.iter().copied().collect()),
             Query::IsLent(id) => Reply::Flag(self.lent.contains_key(id)),
+            Query::LaterFetches { member, longest } => Reply::Datasets(self.later_fetches(*member, *longest)),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
                 Some(pages) => Reply::KeyPages(pages),

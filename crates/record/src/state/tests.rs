@@ -738,6 +738,9 @@ fn a_member_is_told_of_few_fetches_and_the_scarcest_first_and_none_holds_up_the_
     let first = told(&state);
     assert_eq!((first.len(), state.assignments(3).unwrap().owed_copies), (32, 101));
     assert!(first[..5].iter().all(|hash| scarce.contains(hash)));
+    let later = state.later_fetches(3, 9);
+    assert!(later.len() == 101 - 32 && later.iter().all(|file| !first.contains(&file.hash)));
+    assert_eq!(state.later_fetches(3, 8), []);
     first.iter().for_each(|&hash| state.discount_copy(3, hash));
     assert_eq!(told(&state).len(), 96);
 }
