@@ -53,7 +53,7 @@ pub(crate) struct Run<P: Program> {
 
 struct CellarOf<P>(Arc<P>);
 
-impl<P: Program> Cellar<P::Kernel> for CellarOf<P> {
+impl<P: Program> Cellar<Tile<P>, Data<P>> for CellarOf<P> {
     fn put(&self, tile: Tile<P>, data: &Data<P>) -> bool {
         self.0.stow(tile, data)
     }

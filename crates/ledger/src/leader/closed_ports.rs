@@ -16,6 +16,8 @@ use crate::survey::is_within_reach;
 
 /// A member is uncallable once every voter has failed to call it this many times in a row.
 const FAILED_ROUNDS: usize = 4;
+/// A leader that has made way is often evicted, and takes a few turns to join again.
+const FIRST_TURNS: usize = 6;
 
 impl Office {
     /// Hands the lead on if most voters answer this node's calls, though their heartbeats do not arrive. Returns whether it did.
@@ -33,20 +35,18 @@ impl Office {
         true
     }
 
-    /// Calls one member after another, and each time those that were uncallable. The `predecessor` comes first, since it may
-    /// have made way for just that reason.
+    /// Calls one member after another, and each time those that were uncallable. The `predecessor` may have made way for just
+    /// that reason, so at first it is called each time too, and fewer failures settle it.
     pub(super) async fn keep_calling_members(&self, predecessor: Option<SocketAddr>) {
-        // It is then evicted at once, and needs a moment to join again.
-        sleep(self.context.config.beat()).await;
-        for peer in self.other_members(|peer| Some(peer.address) == predecessor) {
-            self.call_member(peer, FAILED_ROUNDS / 2).await;
-        }
         for turn in 0_usize.. {
             sleep(self.context.config.beat()).await;
             let all = self.other_members(|_| true);
-            let mut due = self.other_members(|peer| self.detector.lock().uncallable.contains(&peer.id));
+            let is_suspect = |peer: &Peer| turn < FIRST_TURNS && Some(peer.address) == predecessor;
+            let mut due = self
+                .other_members(|peer| is_suspect(peer) || self.detector.lock().uncallable.contains(&peer.id));
             due.extend(all.iter().nth(turn % all.len().max(1)));
-            join_all(due.into_iter().map(|peer| self.call_member(peer, FAILED_ROUNDS))).await;
+            let rounds = |peer| if is_suspect(&peer) { FAILED_ROUNDS / 2 } else { FAILED_ROUNDS };
+            join_all(due.into_iter().map(|peer| self.call_member(peer, rounds(peer)))).await;
         }
     }
 

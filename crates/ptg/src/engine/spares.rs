@@ -31,13 +31,13 @@ pub enum Room {
     Exhausted,
 }
 
-/// A place for spares that takes no memory, such as a disk. The engine waits for each call.
-pub trait Cellar<K: Kernel>: Send {
+/// A place for the data `D` of spare tiles `T` that takes no memory, such as a disk. The engine waits for each call.
+pub trait Cellar<T, D>: Send {
     /// Returns whether it has taken the tile. If not, it is offered no more.
-    fn put(&self, tile: Tile<K>, data: &K::Data) -> bool;
+    fn put(&self, tile: T, data: &D) -> bool;
 
     /// Exactly what was put there, or else nothing.
-    fn get(&self, tile: Tile<K>) -> Option<K::Data>;
+    fn get(&self, tile: T) -> Option<D>;
 }
 
 type Spare<K> = (Summary<K>, Option<<K as Kernel>::Data>);
@@ -46,7 +46,7 @@ pub(super) struct Spares<K: Kernel> {
     held: FxHashMap<Tile<K>, Spare<K>>,
     /// Those whose data is in the cellar. They include this node's own tiles that it frees early.
     stowed: FxHashMap<Tile<K>, Summary<K>>,
-    cellar: Option<Box<dyn Cellar<K>>>,
+    cellar: Option<Box<dyn Cellar<Tile<K>, K::Data>>>,
     has_room_in_cellar: bool,
     /// The tiles to fetch, by rank, each with a node that has it.
     wanted: BTreeMap<(u64, Tile<K>), Node>,
@@ -136,7 +136,7 @@ impl<K: Kernel> Engine<K> {
     }
 
     /// Gives it a place for those that it has no memory for.
-    pub fn set_cellar(&mut self, cellar: Box<dyn Cellar<K>>) {
+    pub fn set_cellar(&mut self, cellar: Box<dyn Cellar<Tile<K>, K::Data>>) {
         (self.spares.cellar, self.spares.has_room_in_cellar) = (Some(cellar), true);
     }
 

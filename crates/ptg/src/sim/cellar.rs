@@ -1,6 +1,7 @@
 //! A simulated node that has no memory for spares.
 
 use std::cell::RefCell;
+use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
 
@@ -10,22 +11,26 @@ use crate::{Cellar, Engine, Kernel, Room};
 /// One tile in this many cannot be read back.
 const SPOILT: usize = 64;
 
-struct Damp<K: Kernel>(RefCell<FxHashMap<Tile<K>, Option<K::Data>>>);
+struct Damp<T, D>(RefCell<FxHashMap<T, Option<D>>>);
 
-impl<K: Kernel> Cellar<K> for Damp<K> {
-    fn put(&self, tile: Tile<K>, data: &K::Data) -> bool {
+impl<T: Eq + Hash + Send, D: Clone + Send> Cellar<T, D> for Damp<T, D> {
+    fn put(&self, tile: T, data: &D) -> bool {
         let mut tiles = self.0.borrow_mut();
         let is_sound = !tiles.len().is_multiple_of(SPOILT);
         tiles.insert(tile, is_sound.then(|| data.clone()));
         true
     }
 
-    fn get(&self, tile: Tile<K>) -> Option<K::Data> {
+    fn get(&self, tile: T) -> Option<D> {
         self.0.borrow().get(&tile)?.clone()
     }
 }
 
-pub(super) fn fill<K: Kernel + 'static>(engine: &mut Engine<K>) {
-    engine.set_cellar(Box::new(Damp::<K>(RefCell::default())));
+pub(super) fn fill<K: Kernel>(engine: &mut Engine<K>)
+where
+    Tile<K>: 'static,
+    K::Data: 'static,
+{
+    engine.set_cellar(Box::new(Damp(RefCell::default())));
     engine.set_room_for_spares(Room::Exhausted);
 }

@@ -95,7 +95,11 @@ pub struct Simulation<K: Costs> {
     measures: Measures,
 }
 
-impl<K: Costs + 'static> Simulation<K> {
+impl<K: Costs> Simulation<K>
+where
+    Tile<K>: 'static,
+    K::Data: 'static,
+{
     /// Sets up each of the [machines](Faults::machines), from its own graph and kernel.
     pub fn new(nodes: impl Iterator<Item = (Arc<K::Graph>, K)>, cluster: Cluster, faults: Faults) -> Self {
         let machine = |(node, (graph, kernel))| Machine {
