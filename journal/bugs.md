@@ -415,6 +415,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A repeated call could spoil kept variances](bug-repeated-chunk-of-variances.md)
 - [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
+- [Faulty sensors hid each other, and gross faults left a screening unfinished](bug-faults-hide-each-other.md)
+- [A screening gave too small a variance beside a fault](bug-variance-beside-a-fault.md)
+- [A small panel's second starts used up its limit of evaluations](bug-second-starts-use-up-the-limit.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)
 - [No test noticed a missing term of the bound](bug-untested-terms.md)
@@ -424,6 +427,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pickled fit of two pollutants cannot leave out groups](bug-a-saved-fit-of-two-pollutants-cannot-leave-out-groups.md)
 - [R garbles a comparison among the terms of two pollutants](bug-r-garbles-a-comparison-among-the-terms-of-two-pollutants.md)
 - [A partition's codes of regions become a trend](bug-a-partitions-codes-of-regions-become-a-trend.md)
+- [One wrong height got a layer of sites refused](bug-wrong-height.md)
 - [A prediction was refused for digits that it could do without](bug-digits-that-do-not-fit.md)
 - [Effects of several hundred sites outgrew a small node](bug-sums-kept-to-the-end.md)
 - [Seven more ways in which a plan and the cluster disagreed](bug-plan-and-cluster-disagree.md)
@@ -447,3 +451,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Formulas take other hours than the data has](bug-formulas-misread-times.md)
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
+- [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)
