@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/clients/python_takes_a_parquet_folders_numbers_for_text.py`.
 
 The trial itself was dropped. The one reader does not hand over the order of categories, nor integers beyond 2^53 to compute with. Python's formulas have both from a single file, and would lose them in silence.
+
+So `grade > "low"` went by the alphabet in R, and in Python's folders. The reader now refuses ordered categories within an expression (`tests/bugs/clients/ordered_categories_are_compared_as_text.py`). That refuses a sound `grade == "low"` too.

@@ -1,5 +1,6 @@
 //! The two passes over a table.
 
+use std::collections::HashSet;
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, OnceLock};
 
@@ -207,21 +208,32 @@ impl Table {
                 self.interface.column(&unused.name)
             )));
         }
-        if let Format::Many(many) = &self.format
-            && let Some(term) =
-                request.columns.iter().find(|it| it.uses == [Use::Term] && many.may_be_codes(&it.name))
-        {
-            return Err(refused(format!(
-                "the folders' names give {} leading zeros, so it may hold codes or numbers; drop the zeros, or {}",
-                self.interface.column(&term.name),
-                self.interface.declare_factor()
-            )));
-        }
+        self.refuse_lost_types(request)?;
         let reading = self.survey_once(request, &vec![false; request.columns.len()], note)?;
         let lacks_spellings =
             |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
         let thorough = Vec::from_iter(reading.censuses.iter().zip(&reading.columns).map(lacks_spellings));
         if thorough.contains(&true) { self.survey_once(request, &thorough, &mut |_| ()) } else { Ok(reading) }
+    }
+
+    /// Fails if a column's use depends on something of its type that the reader cannot hand over.
+    fn refuse_lost_types(&self, request: &Request) -> Result<()> {
+        let ordered: HashSet<_> =
+            self.format.ordered_columns().iter().map(|it| folded(&tidied(it))).collect();
+        for wanted in &request.columns {
+            let (column, declare) = (self.interface.column(&wanted.name), self.interface.declare_factor());
+            let may_be_codes = matches!(&self.format, Format::Many(many) if many.may_be_codes(&wanted.name));
+            if may_be_codes && wanted.uses == [Use::Term] {
+                return Err(refused(format!(
+                    "the folders' names give {column} leading zeros, so it may hold codes or numbers; drop the zeros, or {declare}"
+                )));
+            } else if wanted.has(&[Use::Operand]) && ordered.contains(&folded(&tidied(&wanted.name))) {
+                return Err(refused(format!(
+                    "{column} has ordered categories, which a formula would compare as text; give the table as a frame, or {declare}"
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool], note: Note) -> Result<Reading<'a>> {

@@ -34,6 +34,8 @@ pub struct Many {
     pub spares_the_comma: bool,
     /// The columns without a type that some folder's name gives a leading zero.
     padded: HashSet<String>,
+    /// See [`Format::ordered_columns`].
+    pub ordered: HashSet<String>,
     /// As the last scan found them.
     scanned: Mutex<Vec<InFile>>,
 }
@@ -55,6 +57,7 @@ pub fn open(
         stand_in: None,
         spares_the_comma: true,
         padded: HashSet::new(),
+        ordered: HashSet::new(),
         scanned: Mutex::default(),
     };
     // The first file whose table has no name, and the first whose table has one.
@@ -72,6 +75,7 @@ pub fn open(
             }
         }
         many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
+        many.ordered.extend(format.ordered_columns());
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
         known.extend(new.iter().map(|it| alike(&it.name)));

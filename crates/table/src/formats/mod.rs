@@ -128,6 +128,15 @@ impl Format {
         }
     }
 
+    /// The columns whose labels had an order of their own, which is not read.
+    pub fn ordered_columns(&self) -> Vec<String> {
+        match self {
+            Self::Parquet(parquet) => parquet.ordered_columns(),
+            Self::Many(many) => many.ordered.iter().cloned().collect(),
+            Self::Text(_) | Self::Frame(_) => Vec::new(),
+        }
+    }
+
     /// Whether it is a sheet or a member of an archive, which have names.
     pub fn has_a_name(&self) -> bool {
         matches!(self, Self::Text(text) if text.is_sheet || text.packed.is_a_member())

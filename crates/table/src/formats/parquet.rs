@@ -188,6 +188,13 @@ fn storage(kind: &DataType) -> Storage {
 }
 
 impl Parquet {
+    pub fn ordered_columns(&self) -> Vec<String> {
+        let schema = written_schema(&self.about);
+        let ordered = schema.iter().flat_map(Schema::fields).filter(|it| it.dict_is_ordered() == Some(true));
+        let of_text = ordered.filter(|it| storage(&simplest(it.data_type())) == Storage::Text);
+        of_text.map(|it| it.name().clone()).collect()
+    }
+
     /// Whether pandas had text in a column that is now in the names of folders.
     pub fn had_text(&self, column: &str) -> bool {
         let frame = note(&self.about, "pandas").and_then(|json| serde_json::from_str::<Pandas>(json).ok());
