@@ -13,5 +13,17 @@ It also plants faults in the far field of 65,000 sites, where the [narrower witn
 
 - A term that has several parts can still lose one that shares its sums with another. The filter, double-double, a second pass, known noise and the bounds on gradients and predictions have no such test.
 - Erasing `modes.forms.witness` or `far_field.witness` lowered no term in these small runs. Larger ones should show whether they do.
-- Lemma 33 is run by `a_table_is_within_its_errors_in_every_grade`, on 400 drawn tables. Nothing shows that this would fail without the two mended steps.
-- No fault was planted in parsing, in a gradient's terms or in a mixing, and no data was made to line up with the far field's roundings.
+
+## Lemma 33
+
+`a_table_is_within_its_errors_in_every_grade` holds 400 drawn tables against double-double. Their errors are too far below the charges to show a missing term. So it also works out both mended charges term by term, as the paper has them, and requires that the code charges as much.
+
+## The paper's other open points
+
+| Point | What was tried | Verdict |
+|---|---|---|
+| a small fault in a mixing | faults of the size of the checksum's allowance, with nuggets from 1e-3 to 3e-8 | **over the bound,** and [mended](bug-small-fault-in-a-mixing.md) |
+| data that lines up with the far field's roundings | `crates/farfield/tests/lined_up.rs` makes each vector the error of the last one's product, on a lattice, on repeated sites, at an offset of 1e7 and on the sphere | the form's error rose from about 0.001 of its charge to at most 0.087. H1 to H3 stay hypotheses |
+| the Matérn's `largest_change` | the slope is `2^(1−ν) r^ν K_(1−ν)(r) / Γ(ν)`. Below ν = 1/2 that is at most `r^(2ν−1)` times `2^(1−2ν) Γ(1−ν) / Γ(ν)`, which rises to 1 at 1/2 | it is a bound; `crates/covariance/tests/matern.rs` holds it against the values |
+
+The constants that were counted by hand were not counted again, and a fit that meets the same probes twice was not tried.

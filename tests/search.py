@@ -10,6 +10,9 @@ promising kind of problem cannot crowd out the others. It starts from random pro
 Problems on rings may be of any size. This aims at what only large datasets reach, such as the far field and the upper levels:
 
     python tests/search.py --ring-sites 40000 --only '{"layout": "rings", "method": "multiscale"}'
+
+A problem that gives way to the whole factor is followed to its answer, up to `--whole-rows`. A larger one is cancelled, and
+tried again at that size. If an ordinary problem gives way there, the search fails.
 """
 
 import argparse
@@ -36,7 +39,7 @@ TOLERANCE = 1e-8
 GENERATION = 96
 KEPT_IN_A_NICHE = 3
 NEW_SITES = 12
-# With more rows than this, the whole factor or the dense solution would take up the search's time.
+# With more rows than this, the dense solution would take up the search's time.
 LARGE = 10_000
 # A log-likelihood is near zero if it is under this much for each row.
 NEAR_ZERO = 0.02
@@ -94,6 +97,7 @@ class Limits:
     sites: int = 1200
     rows: int = 4000
     ring_sites: int = 3000
+    whole_rows: int = LARGE
 
 
 def random_genes(rng):
@@ -281,19 +285,23 @@ class Problem:
             return RingSolution(self.ring_factor(), self.values, *question)
         return exact.Solution(self.coordinates[:n], self.axes[0] == "lon", self.values, self.parameters, *question, self.noise)
 
+    def solve_densely(self):
+        if len(self.values) > Limits.rows:
+            print(f"  waiting for the dense solution of {len(self.values)} rows, which takes minutes", flush=True)
+        self.rings = None
+        self.exact = self.solve()
+
     def shares(self, evaluation):
         """If the Fourier transform disputes an answer, the dense solution decides where it can, since it has 11 more digits."""
         if self.rings and len(self.values) <= LARGE:
             if not (self.exact.error(evaluation) <= evaluation["error_bound"] and max(self.exact.shares(evaluation).values()) <= 1):
-                self.rings = None
-                self.exact = self.solve()
+                self.solve_densely()
         return self.exact.shares(evaluation)
 
     def check_without_loglik(self, evaluation):
         """docs/api.md lets a prediction do without a log-likelihood whose terms all but cancel. The rest must keep its bounds."""
         if self.rings and len(self.values) <= LARGE:
-            self.rings = None
-            self.exact = self.solve()
+            self.solve_densely()
         assert "predict" in self.options and abs(self.exact.loglik) < NEAR_ZERO * len(self.values), evaluation
         assert max(self.exact.kriging_shares(evaluation).values()) <= 1, evaluation
 
@@ -340,21 +348,32 @@ class Trial:
         stem.with_suffix(".json").write_text(json.dumps(record | {"genes": self.genes}, indent=1))
 
 
+def is_ordinary(genes, problem):
+    """Whether the multiscale method has no excuse: a surface, some noise, and a log-likelihood of the usual size."""
+    has_noise = genes["with_nugget"] and genes["nugget"] >= 1e-3
+    return has_noise and genes["space"] != "solid" and 0.1 < abs(problem.exact.loglik) / len(problem.values) < 30
+
+
 class Search:
     def __init__(self, cluster, seed, limits=Limits(), only=None):
         self.cluster, self.rng, self.limits, self.only = cluster, np.random.default_rng(seed), limits, only or {}
         self.niches, self.outcomes, self.over, self.wrong = defaultdict(list), Counter(), Counter(), []
+        self.gave_way = []
 
-    def try_out(self, genes):
-        cluster, problem = self.cluster, Problem(genes, self.limits)
+    def try_out(self, genes, limits=None):
+        cluster, problem = self.cluster, Problem(genes, limits or self.limits)
         dataset = cluster.upload(problem.csv())
         fit = cluster.new_fit(dataset)
         seq = cluster.submit(fit, problem.parameters, **problem.options)
-        if genes["method"] == "multiscale" and len(problem.values) > LARGE:
+        if genes["method"] == "multiscale" and len(problem.values) > self.limits.whole_rows:
             self.cancel_if_it_gives_way(fit, seq)
         evaluation = cluster.result(fit, seq)
         cluster.request("DELETE", f"/v1/fits/{fit}")
         cluster.request("DELETE", f"/v1/datasets/{dataset}")
+        if evaluation.get("error", {}).get("code") == "cancelled":
+            self.gave_way.append((is_ordinary(genes, problem), genes))
+            most = self.limits.whole_rows
+            return self.try_out(genes, Limits(*(min(limit, most) for limit in dataclasses.astuple(self.limits))))
         if evaluation["state"] == "saved" and "loglik" not in evaluation:
             problem.check_without_loglik(evaluation)
             return Trial(genes, problem, evaluation, {})
@@ -394,12 +413,13 @@ class Search:
     @property
     def failed(self):
         """An `internal` error is a bug too."""
-        return bool(self.over or self.wrong or self.outcomes["internal"])
+        return bool(self.over or self.wrong or self.outcomes["internal"] or any(it[0] for it in self.gave_way))
 
     def summary(self):
         lines = [f"  {trial}" for trial in self.best()[:20]]
         lines += [f"  WRONG: {trial}" for trial in self.wrong[-5:]]
-        lines += [f"{self.outcomes.total()} problems: {dict(self.outcomes)}"]
+        lines += [f"  GAVE WAY: {json.dumps(genes)}" for is_failure, genes in self.gave_way if is_failure]
+        lines += [f"{self.outcomes.total()} problems: {dict(self.outcomes)}; {len(self.gave_way)} were made smaller"]
         lines += [f"{self.over.total()} answers over their bound, in {len(self.over)} niches; {len(self.wrong)} off by more than 1e-8"]
         return "\n".join(lines)
 
@@ -411,13 +431,14 @@ def main():
     parser.add_argument("--sites", type=int, default=Limits.sites, help="the most distinct sites in a problem")
     parser.add_argument("--rows", type=int, default=Limits.rows, help="the most rows, where sites are repeated")
     parser.add_argument("--ring-sites", type=int, default=Limits.ring_sites, help="the most sites on rings")
+    parser.add_argument("--whole-rows", type=int, default=Limits.whole_rows, help="the most rows for a fallback")
     parser.add_argument("--nodes", type=int, default=max(3, len(os.sched_getaffinity(0)) // 2))
     parser.add_argument("--only", type=json.loads, help='genes to hold fixed, such as {"method": "multiscale"}')
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="where to write the best problem of each niche")
     options = parser.parse_args()
     print(f"{BINARY}, seed {options.seed}", flush=True)
     with tempfile.TemporaryDirectory() as folder, Cluster(options.nodes, folder) as cluster:
-        search, began, record = Search(cluster, options.seed, Limits(options.sites, options.rows, options.ring_sites), options.only), time.monotonic(), None
+        search, began, record = Search(cluster, options.seed, Limits(options.sites, options.rows, options.ring_sites, options.whole_rows), options.only), time.monotonic(), None
         try:
             for generation in itertools.takewhile(lambda _: time.monotonic() - began < 60 * options.minutes, itertools.count(1)):
                 search.breed()

@@ -225,3 +225,19 @@ proptest! {
         prop_assert!(covariance.tile(&sites, top..sites.len(), left..sites.len()).panels().eq(expected.panels()));
     }
 }
+
+proptest! {
+    /// It is nearly attained from zero, at a smoothness just below one half.
+    #[test]
+    fn no_step_changes_the_correlation_by_more_than_its_largest_change(
+        smoothness in prop_oneof![0.01..0.5, 0.49..0.51, 0.5..10.0],
+        [from, step, later] in proptest::array::uniform3(-40.0..1.0_f64),
+    ) {
+        let ([from, step, later], model) = ([from, step, later].map(f64::exp), Model::matern(1.0, 1.0, smoothness, 0.0));
+        let covariance = Covariance::new(&model);
+        for (from, at) in [(0.0, 0.0), (0.0, from), (from, from), (from, from + later)] {
+            let [near, far] = [at, at + step].map(|r| covariance.at_squared_distance(r * r));
+            prop_assert!(near - far <= model.family().largest_change(model.shape(), from, step) + 1e-15);
+        }
+    }
+}

@@ -242,6 +242,24 @@ fn so_it_is_where_noise_dominates_and_blocks_are_mixed() {
     flip_bits_inside_tasks(&Victim::new(drawn(Case::Medium, model, 760), Request::at(model), 2), &PLACES);
 }
 
+/// A mixing's checksum allows for rounding, so these faults pass it. They matter with a long range and a tiny nugget.
+#[test]
+fn so_is_a_fault_in_a_mixing_that_is_as_small_as_its_rounding() {
+    let model = Model::matern(1.0, 30.0, 1.5, 3e-8);
+    let victim = Victim::new(drawn(Case::Medium, model, 760), Request::at(model), 2);
+    let Verdict::Answer(calm) = victim.run_with(1, Place::Projected, |_, _| ()) else {
+        panic!("it must pass")
+    };
+    for (visit, error) in iproduct!(0..6, [-1.5e-12, 1.5e-12]) {
+        let fault =
+            move |nth, numbers: &mut [f64]| numbers[numbers.len() - 1] += f64::from(nth == visit) * error;
+        if let Verdict::Answer(answer) = victim.run_with(1, Place::Projected, fault) {
+            let moved = (answer.loglik / calm.loglik - 1.0).abs();
+            assert!(moved <= answer.error_bound, "visit {visit} moved it by {moved:e}: {answer:?}");
+        }
+    }
+}
+
 /// Those that every evaluation passes.
 const PLACES: [Place; 8] = {
     use Place::*;

@@ -485,6 +485,26 @@ mod tests {
         iproduct!(c, b, a).zip(&tabulator.kept.hi).map(|((c, b, a), &number)| a * b * c * number).sum()
     }
 
+    /// What parts (a) and (b) of Lemma 33 charge, term by term as the paper has them.
+    fn charges_of_the_paper(tabulator: &Tabulator, grid: &Grid, is_spherical: bool) -> [f64; 2] {
+        let (Table { extents, lengths, numbers, .. }, nodes) = (&tabulator.table, grid.nodes);
+        let of_transform = if grid.grade == Grade::Double { ROUNDOFF * roundings(nodes) } else { 0.0 };
+        let (mut anywhere, mut roundoffs) = (0.0, numbers[0].abs());
+        for ((k, j, i), number) in iproduct!(0..nodes[2], 0..nodes[1], 0..nodes[0]).zip(&tabulator.values.hi)
+        {
+            anywhere += of_transform * number.abs();
+            if j >= extents[1] || k >= extents[2] || i >= lengths[k * extents[1] + j].into() {
+                anywhere += number.abs();
+            } else if is_spherical {
+                roundoffs += (6 + extents[0].div_ceil(2) + 3 * i) as f64 * number.abs() * POWERS.sizes[i];
+            } else {
+                let powers: f64 = [i, j, k].map(|degree| POWERS.sizes[degree]).iter().product();
+                roundoffs += (11.0 + 3.5 * (i + j + k) as f64) * number.abs() * powers;
+            }
+        }
+        [anywhere, ROUNDOFF * roundoffs]
+    }
+
     /// Lemma 33, against values in double-double at pairs of sites.
     #[test]
     fn a_table_is_within_its_errors_in_every_grade() {
@@ -513,7 +533,11 @@ mod tests {
                 continue;
             };
             tabulator.make(&operator.kernels[0], (&differences, &grid), pair.error, &NoVectors);
-            let errors = tabulator.table.errors;
+            let (errors, factor) = (tabulator.table.errors, operator.kernels[0].factor);
+            // True errors are so far below the charges that they would not show a missing term.
+            let [anywhere, coefficients] = charges_of_the_paper(&tabulator, &grid, is_spherical);
+            assert!(errors.anywhere >= grid.error + factor * anywhere, "case {case} is short in (a)");
+            assert!(errors.coefficients >= factor * coefficients, "case {case} is short in (b)");
             for (row, column) in iproduct!(0..10, SITES..SITES + 10) {
                 let mut exact = [TwofoldColumn::default()];
                 covariance.precise().unwrap().full_panel(

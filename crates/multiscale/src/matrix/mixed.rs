@@ -155,9 +155,12 @@ impl Maker<'_> {
         }
         let (review, each) = (tile::review_blocks((quads, columns), squares, bases), N / PANEL);
         matrix.note_use(level, blocks.map(|block| block * SIBLINGS));
-        matrix.witness(
-            review.gap <= MIXING_SLACK * matrix.basis.mass(level + 1, blocks) && review.square == fingerprint,
-        );
+        let mass = matrix.basis.mass(level + 1, blocks);
+        matrix.witness(review.gap <= MIXING_SLACK * mass && review.square == fingerprint);
+        if mass > matrix.most_mass_mixed_once {
+            tile::rotate_blocks((quads, columns), squares, bases);
+            matrix.witness(tile::review_blocks((quads, columns), squares, bases).quads == review.quads);
+        }
         let [of_rows, of_columns] = blocks.map(|block| -> [[_; QUAD]; SIBLINGS] {
             from_fn(|cell| from_fn(|quad| factor_of_mark(block * SIBLINGS + cell, quad)))
         });

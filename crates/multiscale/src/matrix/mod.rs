@@ -60,6 +60,9 @@ pub(crate) struct Matrix {
     store: Store,
     /// Nothing if it is not audited. Then no step has a witness, and seals and errors of rounding mean nothing.
     soundness: Option<Soundness>,
+    /// Blocks of more mass are mixed twice. In lighter ones, a fault that the checksum takes for rounding moves the
+    /// log-determinant by less than 1e-13 for each site.
+    most_mass_mixed_once: f64,
     /// Whether a rotation is made in double-double, and rounded once.
     rotates_exactly: bool,
     /// If given, entries are rounded from this.
@@ -79,6 +82,7 @@ impl Matrix {
             far,
             store: Store::new(shape),
             soundness: Some(Soundness::new(shape)),
+            most_mass_mixed_once: shape.n as f64 * noise / 2.0,
             rotates_exactly: false,
             precise: None,
         }
