@@ -12,4 +12,5 @@ Cost: a gang sends the sphere's vectors and moments in full. The figures for the
 **Test.** `numbers/a_global_grid_falls_back_on_the_whole_factor.py`.
 
 It also mended [two million scattered sites](hundred-million.md#from-a-million-on-24-to-four-million-on-96), whose term for the passes was 4.8 tolerances and called for the quadratic forms.
-`bench/growth.py sphere --seed 1 --sites 2000000` now passes at 0.46 in all, in 252 core-seconds on six nodes (one run). Four million were not run again.
+`bench/growth.py sphere --seed 1 --sites 2000000` now passes at 0.46 in all, in 252 core-seconds on six nodes (one run).
+With `--sites 4000000 --nodes 8`, the numerics of 38f60e09 pass at the first attempt, in 511 s on four crowded cores and at most 4.3 GB a node (one run). That is too large for a test.

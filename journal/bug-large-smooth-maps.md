@@ -17,7 +17,12 @@ So draws are saved in this way only if every site has that much noise, and are o
 
 **Tests.** `test_draws_and_leave_one_out_do_without_a_loglik_that_rounding_has_spoilt` in `tests/test_maps.py`. `a_large_smooth_map_is_refused.py` and `many_draws_without_noise_are_refused.py` in `tests/bugs/clients`.
 
-**Still open.** With a nugget of 1e-12 or none, all double is often not that close. Draws there would need the regressions and the simulation in double-double, since the simulation adds 1e-12 of the variance and keeps its field in single.
-That was not tried. Expected to fail: `tests/bugs/clients/draws_with_next_to_no_nugget_are_refused.py`.
+**Below a nugget of 1e-10** both were still refused, which we took for the limit of double. But the message's own bound was far below 0.1. It was what measuring the rounding again would have left,
+and that was done only if the log-likelihood could then pass. Now it is also done if that would save the draws or leave-one-out.
+
+On 300 sites with a smoothness of 2.5, leave-one-out is now answered with any nugget or none, and draws down to 1e-12. Against 30 digits, the draws' means were within 4e-6 standard errors, and their variances at most 2.1% too large.
+The tests are `numbers/smooth_data_without_a_nugget_cannot_be_validated` and `clients/draws_with_next_to_no_nugget_are_refused` in `tests/bugs`.
+
+**Still open.** Draws with less noise than the simulation's jitter would need that simulation in double-double, which was not built. Expected to fail: `tests/bugs/numbers/smooth_draws_without_a_nugget_are_refused.py`.
 
 Cost: an evaluation for every 4,096 sites of such a map. Saved draws or leave-one-out may lack `logdet`, `logdet_information` and `quadratic`, where they were refused before.

@@ -94,7 +94,7 @@ impl Checked {
         }
         let best = Self::hoping(sums, setting, offered);
         if !best.passes() {
-            return Parts::NONE;
+            return if best.is_rough(setting) && !plain.suffices(setting) { offered } else { Parts::NONE };
         }
         // The probes will find some error in the factor's entries, so half of the room is kept for that.
         let with_room = best.error().midpoint(best.allowed());
