@@ -157,7 +157,7 @@ impl Disk {
         self.sync(&self.sound_copy(hash)?)
     }
 
-    /// The same, for a copy that is to count from this [`date`](dates) on.
+    /// The same, for a copy that is to count from this `date` on.
     pub fn renew(&self, hash: &Digest, date: Option<Position>) -> io::Result<()> {
         let file = self.sound_copy(hash)?;
         dates::advance(&file, date)?;
