@@ -12,3 +12,5 @@ Rows of one site are never judged, since a gap may have been filled with their m
 For what arithmetic cannot vouch for, two labels that each come once, and begin or end with the same word for a total, are subtotals. A coarsely rounded mean without a name still passes for a site.
 
 **Test.** `tests/bugs/clients/subtotals_in_other_spellings_are_fitted.py`, `tests/bugs/clients/a_row_of_sums_without_a_name_is_fitted.py`.
+
+**Cost.** The shell reads a million rows of CSV in 1.1 to 1.7 s of CPU, against 0.8 to 1.0 s at 7ef64d60, in three alternating runs on a busy machine.

@@ -18,3 +18,16 @@ The causes and fixes are in [rasters](bug-mirrored-netcdf.md) and [new sites](bu
 where R has `lon` and `lat`. `cholla_read()` knows no model, so it takes a few labels such as `2021.10` for numbers, which a model may then refuse.
 
 **What it does not draw:** regions, folds, a third coordinate, written maps, and files of more than 42 rows. `tests/combinations` and the clients' own tests have those.
+
+## Runs with maps, archives and totals
+
+`--exports` now also draws polygons, regions, GeoTIFFs in any system of EPSG, `--step`, the end of summer time, and totals without a name.
+These ran side by side on four busy cores at b46a0349, each from a fresh seed. An archive is a folder or a glob with two pollutants or kinds of sensor, whose saved fit maps later rows in all three clients.
+
+| Search | Seed | Minutes | Cases | Archives | Wrong |
+|---|---|---|---|---|---|
+| `messy` | 672885872 | 19 | 900 | 90 | 0 |
+| `messy --exports` | 533865129 | 18 | 700 | | 0 |
+| `combinations` | 159280769 | 10 | 40 | 40 | 0 |
+
+Each client refused 258 of the exports, all of them cases that were drawn to be in doubt.
