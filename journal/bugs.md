@@ -434,6 +434,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The results of waiting fits took a voter beyond its memory](bug-results-of-waiting-fits.md)
 - [Three nodes waited after one lost disk](bug-two-voters-and-a-wiped-disk.md)
 - [`cholla up --nodes 2` did not come back after a folder was lost](bug-local-pair-lost-a-folder.md)
+- [A receipt vouched for a lagging log once a local pair had grown](bug-receipt-of-a-grown-pair.md)
 - [A voter with a new address kept a stopped cluster down](bug-voter-moved-during-a-stop.md)
 - [A stranger at a voter's address kept a stopped cluster down](bug-stranger-at-a-voters-address.md)
 - [`cholla up` refused a folder that was recovered with five voters](bug-up-refuses-a-recovered-folder.md)
@@ -441,6 +442,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A part that was repeated after its upload had been finished was `not_found`](bug-part-after-finish.md)
 - [Upgrades broke what analysts had](bug-upgrades-break-sessions.md)
 - [The files in `deploy/` contradicted the manual](bug-deploy-files.md)
+- [Repairs ended at the sixteenth full disk](bug-many-full-disks.md)
+- [Accepted work used up the ledger's reserve](bug-accepted-work-on-full-disks.md)
+- [Acknowledged parts were shown as missing after a restart](bug-parts-missing-after-a-restart.md)
 - [A run that stands still while it prepares or saves holds up its gang](bug-run-stands-still.md)
 - [One link that drops full packets one way hangs evaluations](bug-one-way-mtu.md)
 - [A deleted dataset left its maps' variances on disk](bug-variances-outlast-their-dataset.md)
@@ -451,4 +455,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Formulas take other hours than the data has](bug-formulas-misread-times.md)
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
+- [Uploads of one file spoiled each other behind a closed port](bug-twin-pushes.md)
+- [A small fault in a mixing moved an answer beyond its bound](bug-small-fault-in-a-mixing.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

@@ -5,17 +5,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use api::Code;
+use futures_util::{StreamExt, stream};
 use ledger::{Dataset, Digest};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::library::Datasets;
+use super::repairs::SHORT;
 use super::spread::Sources;
 
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
-/// A node stays unready for this long while a file has one copy, and its disk cannot take the second. That stops a rollout
+/// A node stays unready for this long while a file has one copy, and no disk can take the second. That stops a rollout
 /// before it wipes the last.
 const LAST_COPY_PATIENCE: Duration = Duration::from_secs(3_600);
+/// Copies beyond the assigned ones that are being made, or reported to the ledger.
+const MOST_AHEAD: usize = 192;
 const GLANCE: Duration = Duration::from_millis(250);
 
 impl Datasets {
@@ -59,6 +63,20 @@ impl Datasets {
         }
     }
 
+    /// Assignments name only a few copies at a time, and on a busy cluster the next few can take a second to come. So a node
+    /// that owes many asks for the short ones, and tries each once. What fails is left to [`Self::repair`].
+    pub(super) async fn keep_working_ahead(&self) {
+        let mut assignments = self.ledger.assignments();
+        while assignments.wait_for(|now| now.owed_copies > now.fetches.len()).await.is_ok() {
+            let files = Box::pin(self.ledger.later_fetches(SHORT)).await.unwrap_or_default();
+            let hold = |file: Dataset| async move { self.hold(&file, &Notify::new()).await.is_ok() };
+            let held: Vec<_> = stream::iter(files).map(hold).buffer_unordered(MOST_AHEAD).collect().await;
+            if !held.contains(&true) {
+                sleep(REPAIR_PAUSE).await;
+            }
+        }
+    }
+
     /// Becomes one of a file's holders, or makes sure that it still is one. Rings `refused` if the disk does not take it.
     async fn hold(&self, dataset: &Dataset, refused: &Notify) -> Result<(), api::Error> {
         let turn = self.repairs.turn_to_copy(dataset.size).await;
@@ -79,6 +97,12 @@ impl Datasets {
         if is_holder && !dataset.unsound.contains(&me) {
             self.report_damage(hash, &error).await?;
         }
+        let refuse = |error| {
+            refused.notify_one();
+            api::Error::new(Code::Unavailable, error)
+        };
+        // Or all the full nodes would fetch it again and again, and keep its source from the one that has room.
+        self.files.check_room_for(dataset.size).await.map_err(refuse)?;
         let sources = Sources { own_disk: false, ..Sources::new(me, &dataset.sources, &[]) };
         let shortages = self.ailments().shortages();
         let file = tokio::select! {
@@ -86,7 +110,7 @@ impl Datasets {
             () = self.follow_arrival(&hash) => None,
         };
         let saved = self.files.save(file.ok_or_else(|| self.files.why_not_fetched(shortages))?, date).await;
-        saved.inspect_err(|_| refused.notify_one()).map_err(|error| api::Error::new(Code::Unavailable, error))
+        saved.map_err(refuse)
     }
 
     /// Notes progress whenever more of a file has arrived. It never returns.
