@@ -3,6 +3,7 @@
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree on the order.
 
 mod dataset;
+mod hashing;
 mod input;
 mod interrupt;
 pub mod longitudes;

@@ -30,7 +30,7 @@ use self::kinds::Kinds;
 use self::labels::labelled;
 pub(crate) use self::labels::{FirstUse, Labels, labelled_among};
 use self::metric::Extent;
-pub(crate) use self::repeats::{Distinct, hash};
+pub(crate) use self::repeats::Distinct;
 pub(crate) use self::spread::Spread;
 use crate::input::{Domain, coordinate, variance};
 use crate::{Columns, DataError, Paged, Sites, Table};

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 
 use super::MarkedSites;
 use crate::Sites;
+use crate::hashing::hash;
 
 /// Estimates how many different sites there are among some, in one pass and little memory. It keeps only the hashes that
 /// begin with `zeros` zero bits, so each stands for `2^zeros` sites.
@@ -91,16 +92,6 @@ impl MarkedSites {
 /// The bits of a number. Adding zero turns -0 into +0, so that the two compare equal.
 pub(super) fn bits(number: f64) -> u64 {
     (number + 0.0).to_bits()
-}
-
-/// A hash that is the same on every machine. Each step is the finalizer of SplitMix64.
-pub(crate) fn hash(words: impl Iterator<Item = u64>) -> u64 {
-    words.fold(0x9e37_79b9_7f4a_7c15, |hash, word| {
-        let mixed = hash ^ word;
-        let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        mixed ^ mixed >> 31
-    })
 }
 
 #[cfg(test)]

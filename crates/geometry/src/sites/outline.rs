@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Bounds;
-use crate::marks::hash;
+use crate::hashing::hash;
 
 /// The points in a sample.
 const SAMPLED: usize = 128;

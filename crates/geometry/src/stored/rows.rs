@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Recipe;
-use crate::marks::hash;
+use crate::hashing::hash;
 use crate::order::Site;
 use crate::{PARTS, Sites};
 

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::rows::Layout;
 use super::{Home, Life, Recipe, Record, Rows, Store, require};
 use crate::dataset::measurements_among;
+use crate::hashing::hash;
 use crate::input::{find, header, is_sampled, measurement, typed, variance};
-use crate::marks::{FirstUse, Labels, Spread, hash, labelled_among};
+use crate::marks::{FirstUse, Labels, Spread, labelled_among};
 use crate::sites::sphere;
 use crate::{Bounds, DataError, Numbering, Source, Table};
 
