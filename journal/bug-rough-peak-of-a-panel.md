@@ -6,7 +6,7 @@
 
 **Cause.** It came with the [lower bound on the smoothness](bug-least-smoothness.md). So rough a field is mostly a nugget. The second starts tried other ranges, but kept that smoothness, and so led back.
 
-**Fix.** A panel whose peak has a smoothness below 0.2 is also started at 2.5, with a reach of half the region. That only adds a climb. The 300 panels were not run again with it.
+**Fix.** A panel whose peak has a smoothness below 0.2 is also started at 2.5, with a reach of half the region. That only adds a climb. Of 300 further panels, none then fell short.
 
 **Test.** `fits/a_weak_panel_converges_on_a_rough_field_below_a_smooth_one`.
 

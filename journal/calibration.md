@@ -67,6 +67,7 @@ That commit has [one bound for the smoothness](bug-least-smoothness.md) and the 
 |---|---|---|
 | 100 datasets of each of the 28 scenes | 950,000 | 140 of 2,800 true hypotheses were rejected, which is 5.0%, and 141 intervals missed: 101 too low and 40 too high. No scene had over 9 of either. One fit of `shift_skewed_4_few` gave no test |
 | 225 `network` panels and 75 `separable` ones | 940,000 | All converged, and none as drawn was over 0.1 below another. But one shuffled fit was [0.9 too low](bug-rough-peak-of-a-panel.md) |
+| The same on 8ffb1503, which mends that | 960,000 | All converged, and no fit was over 0.1 from either of the other two |
 | 100 screenings of each shape | 930,000 | 109 of 1,840,000 sound rows were flagged, where 117 are due, and no sound stretch. None of 4,488 faulty rows was missed, one was flagged beside them, and all settled |
 
 ## What is left
