@@ -82,6 +82,8 @@ pub struct Context {
     pub held_up: Mutex<Option<crate::Error>>,
     /// The voters whose folders are said to have left their addresses: when that was said, and where each has gone.
     pub vacated: Mutex<BTreeMap<SocketAddr, (Instant, Option<SocketAddr>)>>,
+    /// The nodes that have lately offered their logs to the gate, and when.
+    pub witnesses: Mutex<BTreeMap<SocketAddr, Instant>>,
     /// Whether this node has had a vote since its start, or has seen that every voter is there.
     pub has_found_its_place: AtomicBool,
     /// Rung when Raft calls on a node that is not yet running it.
@@ -118,6 +120,7 @@ impl Context {
             office: watch::Sender::default(),
             held_up: Mutex::default(),
             vacated: Mutex::default(),
+            witnesses: Mutex::default(),
             has_found_its_place: AtomicBool::default(),
             summons: Notify::new(),
             is_sent_the_log: AtomicBool::default(),

@@ -93,6 +93,10 @@ impl Lineage {
         self.recoveries
     }
 
+    pub(crate) fn last_recovery(self) -> Option<String> {
+        (self.recoveries > 0).then(|| format!("{} {}", self.recoveries, self.draw))
+    }
+
     /// The place of this lineage's entry with that `index`.
     pub fn position(self, index: u64) -> Position {
         Position { recoveries: self.recoveries, kept: self.kept.map(|it| it.index), draw: self.draw, index }

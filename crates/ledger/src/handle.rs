@@ -275,9 +275,9 @@ impl Ledger {
         self.context.store.lock().is_some()
     }
 
-    /// How often the cluster has been recovered.
-    pub fn recoveries(&self) -> u32 {
-        self.context.directory.borrow().lineage.map_or(0, |lineage| lineage.recoveries())
+    /// A name for the cluster's last recovery, which tells it from one that began at another survivor.
+    pub fn last_recovery(&self) -> Option<String> {
+        self.context.directory.borrow().lineage?.last_recovery()
     }
 
     /// A position at or after all that was committed when this was called.

@@ -33,7 +33,7 @@ use crate::disk::store::{Store, Write};
 use crate::leader;
 use crate::raft::{self, Vote};
 use crate::survey::gate::Floor;
-use crate::survey::{self, Survey, fence, knock, vacancy};
+use crate::survey::{self, Survey, fence, knock, vacancy, witnesses};
 use crate::voter::{Raft, Voter};
 use crate::wire::Service;
 
@@ -119,6 +119,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = remember(&context, &store) => {}
                 () = keep_calling(&context, &store) => {}
                 () = vacancy::keep_announcing(&context, &store) => {}
+                () = witnesses::keep_offering(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
                 () = retirement::until_left_behind(&context, &store) => is_left_behind = true,
             }

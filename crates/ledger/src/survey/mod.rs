@@ -5,6 +5,7 @@ pub mod gate;
 #[cfg(test)]
 mod model;
 pub mod vacancy;
+pub mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -43,6 +44,8 @@ pub enum Question {
     DiskOf(SocketAddr, BTreeSet<SocketAddr>),
     /// What follows this entry in its log?
     Tail(LogId),
+    /// Asks nothing, but says that the node at this address has a log and no leader.
+    Witness(SocketAddr),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,6 +123,10 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
         Question::Reach(node) => Statement::Reach(context.ping(node).await.is_ok()),
         Question::Vacated { seat, moved_to } => {
             vacancy::note(&context, seat, moved_to);
+            Statement::Heard
+        }
+        Question::Witness(node) => {
+            witnesses::note(&context, node);
             Statement::Heard
         }
         Question::Tail(last) => Statement::Tail(vacancy::tail(&store, last)),
@@ -233,7 +240,9 @@ impl Survey {
         let mut asked = BTreeSet::from([context.address]);
         let mut answers = FuturesUnordered::new();
         while !self.disks.values().any(|disk| disk.leads) {
-            let named = self.newest_voters().chain(context.contacts());
+            let thirds =
+                if self.newest_voters().count() == 2 { witnesses::recent(context) } else { Vec::new() };
+            let named = self.newest_voters().chain(context.contacts()).chain(thirds);
             for node in named.filter(|&node| asked.insert(node)) {
                 answers.push(async move { (node, hear(context, node, fenced).await) });
             }

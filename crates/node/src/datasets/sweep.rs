@@ -58,9 +58,10 @@ impl Datasets {
     async fn erasable(&self, held: &[Digest]) -> Result<Vec<Digest>, ledger::Error> {
         let has_read_folder = self.ledger.has_read_folder();
         let condemned = self.ledger.condemned(held).await?;
-        let (disk, recoveries) = (self.files.disk().clone(), self.ledger.recoveries());
-        let due = blocking(move || superseded::is_due(disk.folder(), recoveries).then_some(disk));
-        let Some(disk) = due.await else { return Ok(condemned) };
+        let (disk, recovery) = (self.files.disk().clone(), self.ledger.last_recovery());
+        let due =
+            blocking(move || recovery.filter(|it| superseded::is_due(disk.folder(), it)).zip(Some(disk)));
+        let Some((recovery, disk)) = due.await else { return Ok(condemned) };
         let cut_off = if condemned.is_empty() { Vec::new() } else { self.ledger.cut_off_uploads().await? };
         let (ledger, dated, unsorted) = (self.ledger.clone(), disk.clone(), condemned.clone());
         let is_deleted = move |hash: &Digest| {
@@ -71,7 +72,7 @@ impl Datasets {
         if !has_read_folder {
             return Ok(deleted);
         }
-        match blocking(move || superseded::set_aside(disk.folder(), &forgotten, recoveries)).await {
+        match blocking(move || superseded::set_aside(disk.folder(), &forgotten, &recovery)).await {
             Ok(()) => Ok(condemned),
             Err(error) => {
                 tracing::warn!(%error, "cannot set aside the files that the recovery does not name");
