@@ -5,7 +5,7 @@ The seeded search `tests/tight_nodes.py` found the first five, and independent t
 | How it showed | Cause | Fix |
 |---|---|---|
 | A nested model with 100 groups was `too_large` on its planned 664 MiB | The check chose the product by every entry for its speed. That keeps 16 copies of the vectors, and the forecast goes by the far field's 3 | If the cluster has no more memory, the next attempt takes the far field: 428 MiB, not 760 |
-| 11,400 rows in space and time were `too_large` on their planned 376 MiB | Sites that fill a solid take more on each thread, by either product. We did not find in which structure | A plan allows 200 MB more on each node, by measurement |
+| 11,400 rows in space and time were `too_large` on their planned 376 MiB | Sites that fill a solid take more on each thread, by either product. We did not find in which structure | A plan allows up to 200 MB more on each node, by measurement |
 | A plan asked for 632 MiB where 128 answered | It did not merge the repeated rows of replicates, which the cluster counts before it refuses | It counts them too |
 | A panel of 1,000 stations was refused on its planned node | Admission went by a guess at its size, and by the filter | A panel that would be refused is counted first |
 | A plan for `--method kronecker` on 800 stations asked for too much | It took every method without a trial for one that gives way | Only the multiscale method does |

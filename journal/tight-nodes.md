@@ -18,6 +18,7 @@ Seeds 3000 to 3299 ran after those fixes (d612fe0d), on one machine. That made 1
 - **Every cancellation took effect** within 2.7 s of a node's processor time, and all but one within 0.6 s.
 - **No plan accepted a size that the cluster refused,** in the 60 draws that a plan can describe. Of the 44 that were answered, it accepted the least size that did so in 41.
   It asked for up to 7 MiB more in seed 3214. In 3011 and 3165 the sites fill a solid, where the search sets no limit on what more a plan may ask.
+  The last had 200 stations, and was planned for 376 MiB where 128 answered. The allowance for a solid now shrinks with so few sites.
 
 A cancelled draw has not reached its peak. Only four fits ran to their end, and no dataset had over 90,000 rows.
 

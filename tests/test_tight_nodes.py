@@ -1,5 +1,7 @@
 """A few draws of `tight_nodes.py`, and what its longer runs have found."""
 
+from dataclasses import replace
+
 import pytest
 from cluster import printed
 from tight_nodes import Draw, attempt, faults
@@ -39,3 +41,9 @@ def test_more_memory_never_admits_less():
 def test_a_plan_allows_for_sites_that_fill_a_solid():
     model = {"covariance": "anisotropic,spacetime", "noise": "noise"}
     assert not faults(Draw(1035, "loglik", (400, 30), model, gaps=0.05, threads=3))
+
+
+def test_a_plan_allows_little_for_a_solid_of_few_stations():
+    draw = Draw.of(3165)
+    assert attempt(replace(draw, cancelled_after=600), 160).state == "saved"
+    assert draw.plan_accepts(160)

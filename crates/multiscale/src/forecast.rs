@@ -62,6 +62,8 @@ const MULTIPLYING_BYTES: u64 = 20 << 20;
 const HALO_COPIES: f64 = 1.3;
 /// What a node takes besides if the sites fill a solid, as measured at 12,000 sites (`journal/bug-plan-and-cluster-disagree.md`).
 const CLOUD_BYTES: f64 = 200e6;
+/// Fewer sites than these take less, in proportion.
+const CLOUD_SITES: f64 = 6e3;
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(super) fn cost(
@@ -96,7 +98,7 @@ pub(super) fn cost(
         bytes_per_node: copy * reached.min(1.0)
             + own_pairs
             + workspace_bytes(n)
-            + if difficulty.is_cloud { CLOUD_BYTES } else { 0.0 },
+            + if difficulty.is_cloud { CLOUD_BYTES * (n / CLOUD_SITES).min(1.0) } else { 0.0 },
     }
 }
 
