@@ -6,6 +6,8 @@
 
 **Fix.** A connection that is to replace a silent one, or to end a detour, must first echo 9 KiB (`transport/src/trial.rs`). A node of the earlier release answers that with a short sign of life, which tries one direction.
 
-**Test.** `hangs/one_link_that_drops_full_packets_one_way_hangs_evaluations`.
+Our first version read the answer through a buffer, and then dropped that. If a short sign of life came first, the start of the echo went with it, and the connection broke on a checksum. An independent run of the checker on 18 nodes showed it.
+
+**Test.** `hangs/one_link_that_drops_full_packets_one_way_hangs_evaluations`, and the unit test of `trial.rs`.
 
 Cost: one more round trip for such a connection.

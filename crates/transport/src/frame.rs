@@ -139,6 +139,12 @@ impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
         Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress }
     }
 
+    /// One that takes no byte beyond the frames that it returns, so that another can go on after it.
+    pub fn unbuffered(stream: R, progress: P) -> Self {
+        // No read is shorter than this buffer, so each bypasses it.
+        Self { stream: BufReader::with_capacity(1, stream), progress }
+    }
+
     /// The next frame, with its pieces joined. Damage is reported as [`io::ErrorKind::InvalidData`].
     pub async fn next(&mut self) -> io::Result<Frame> {
         let mut frame = self.one().await?;
