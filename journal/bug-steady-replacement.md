@@ -27,11 +27,17 @@ Only the last was built. No message about a spare has to arrive, since any tile 
 Not every tile can be taken over. `Halo` and `Residual`, say, leave something on their node that later tasks read, so classes are listed one by one (`Class::is_self_contained`). For the same reason a spare is finished only after the heir's earlier tiles.
 Private tiles, which their node frees early, were left out at first. In the simulator a sparse factor then never ended, since each heir spent its life on the parts of sweeps that were long finished. They are now kept too.
 
-**What is left.** On crowded cores, quick churn [still breaks `work_goes_on`](half-broken-runs.md). Nodes without memory to spare keep no spares. A gradient of 120,000 sites was saved after six replacements on nodes of 6 GiB, which came to hold 1.6 GB each. On nodes of 1,300 MiB it was refused after 34 in one run, and saved after 11 in another (`hangs/steady_replacement_of_full_nodes_keeps_an_evaluation_from_ending`). Spares on disk would mend that.
+**Full nodes** kept no spares at first. A gradient of 120,000 sites on nodes of 1,300 MiB was refused after 34 replacements in one run, and saved after 11 in another. A node that is short of memory now keeps its spares, and the tiles that it frees early,
+in one temporary file (`node/src/evaluating/cellar.rs`). The engine waits for that disk. If it hangs, the node is sick and leaves the gang.
 
-An heir still prepares the dataset, and makes the unlisted tiles and a large panel's regions. The Kalman filter is one tile. A gang of unlike CPUs cannot be repaired, and one that was asked to have one node has nobody to keep spares.
+**Work that asked for one node** was refused in the checker's churn (seed 177809), after seven starts on one node each. It now gets two once it has started over twice.
 
-**Test.** `hangs/steady_replacement_of_nodes_gets_a_sound_evaluation_refused`. In the simulator, `a_run_that_outlasts_each_of_its_nodes_ends_with_the_same_bits`, and all the schedules with many losses, which now use spares.
+**What is left.** The disk did not close the case (`hangs/steady_replacement_of_full_nodes_keeps_an_evaluation_from_ending`). In three runs on a busy machine, none had ended after its 16 replacements: one stood at 98%, one had started over at 93%,
+and one stayed near 57% and was refused after 32. Nodes of 6 GiB then needed 12. We take the cause to be an heir's catching up, which fills most of the 2 s between deaths, but did not measure that.
+
+An heir still prepares the dataset, and makes the unlisted tiles and a large panel's regions. The Kalman filter is one tile. A gang of unlike CPUs cannot be repaired.
+
+**Test.** `hangs/steady_replacement_of_nodes_gets_a_sound_evaluation_refused`. In the simulator, `a_run_that_outlasts_each_of_its_nodes_ends_with_the_same_bits`, also on full nodes, and all the schedules with many losses, which now use spares.
 In `record`, `a_run_is_blamed_only_for_the_deaths_since_it_last_came_further` and `long_work_that_a_death_has_made_start_over_gets_a_gang_that_can_be_repaired`.
 
 Cost: nothing in a calm run. One with repeated losses logs up to one entry a second, the command `Headway` of format 18.

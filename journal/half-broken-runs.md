@@ -16,15 +16,38 @@ The first had [spares of tiles](bug-steady-replacement.md), but not yet the fixe
 A node that returns checks all its files, by then about 2,000. Its time to be ready had grown from 10 s to 49 s in the run, so we take this for slowness, but did not prove that.
 That also slowed its churn to a node every 20 to 35 s, so it says little about steady replacement.
 
-**Seed 920167 broke `work_goes_on` once.** While one port of three was closed, a map stayed unfinished for over a minute, at 99% when it was last seen so. It was saved later. That is not traced, and has no case.
+**Seed 920167 broke `work_goes_on` once.** While one port of three was closed, a map stayed unfinished for over a minute, at 99% when it was last seen so. It was saved later. [Its record](#what-became-of-those) shows why.
 
 **The last replaced a node about every 6 s.** Eight evaluations took over a minute; three of the four that the verdict shows stood at 80% or more. One map was refused as if it had killed its nodes.
-It had kept getting a gang of one, because one node was dead and it shunned another that it had lost. Admission now gives it that node too. Only a unit test shows this: the run has not been repeated.
+It had kept getting a gang of one, because one node was dead and it shunned another that it had lost. Admission now gives it that node too.
+
+## What became of those
+
+- **Readiness** was [slowness](bug-slow-return.md), and is mended.
+- **The map** was queued for 42 s behind its fit's earlier one. It took the leader 14 s to find the closed port, which now takes a quarter less. The map then ran for 27 s on 1.5 s of processor time, sharing two starved nodes with every other fit. Saving it took under 4 s.
+- **A leader whose port is closed** was evicted when it made way, joined again, and then waited its turn to be called. Its successor now calls it first, so it keeps its vote for 1.5 failure timeouts, not 4.3 (`hangs/a_leader_with_a_closed_port_is_slow_to_lose_its_vote`).
+
+These later runs shared five cores, two at a time and with other work, at a load of 60 to 330. Each was run once.
+
+| Faults | Nodes, threads | Seed | Commit | Saved | Rules kept |
+|---|---|---|---|---|---|
+| `churn,churn`, with 80,000 stored sites | 3, 1 | 779796 | before the spares on disk | 6,848 | 24 of 24 |
+| 30 minutes of the long list | 3, 1 | 779796 | 68938c60 | 22,315 | **23 of 24** |
+| 30 minutes of all | 3, 2 | 177809 | 68938c60 | 23,685 | **21 of 24** |
+
+Both long runs kept `nodes_return`, lost nothing and gave no wrong answer. Each broke `work_goes_on` twice, always for the client whose log-likelihood is near zero and needs the dearest methods. In the first, such evaluations took up to 163 s for 3 or 4 s of processor time.
+In the second, one that had asked for one node was refused in the churn, which broke two more rules. [That is mended](bug-steady-replacement.md), but only a unit test shows it.
+
+## Old sightings, tried again
+
+| Seen once | Tried | Verdict |
+|---|---|---|
+| [A panic after SIGTERM](audits.md) | 25 stops by SIGTERM or SIGINT as a node checked an upload's parts; 13 cut the check short | No panic |
+| A gang of 15 where `test_domains.py` asked for 16 | 16 nodes at a load of 300: twenty calm gangs, and one while a node was paused for 2 s | All calm ones had 16. The last had 15 and no loss. Admission leaves out a node that fails a probe, as it should |
+| A refusal after eight restarts for cuts | Read; no run of the checker met it | It stands, as an explicit error. It takes a gang that cannot be repaired, and nine exclusions |
+| [Silences on hundreds of machines](separate-machines.md), a living node that counted as lost, and predictors that were chosen again | Not tried | Unknown |
 
 ## Left open
 
-- No watchdog covers preparing and saving as such. Their known waits are bounded one by one: for a disk, a holder, a record, and a node's assignments.
-- A gang that cannot be repaired is still refused as `unavailable` after eight restarts for cuts or sickness.
-- A leader whose port is closed keeps its vote for some 19 s after it has handed on the lead. A restart of another voter just then left a cluster unavailable for 90 s.
+- If another of three voters restarts before a leader with a closed port has lost its vote, the cluster waits until that port opens. Two of its three voters are then faulty at once.
 - The leader still looks at every file for each part that it records.
-- Not tried again: the panic after SIGTERM, the silences on hundreds of machines, the living node that counted as lost at a load of 265, and the predictors that were chosen again. All are in [the audits](audits.md) or [the runs on separate machines](separate-machines.md).

@@ -361,6 +361,8 @@ impl Claim {
         let lane = ample.min(share).min(useful).max(roomy).max(job.narrowest_that_lasts());
         let even = due / (self.queue.jobs.len() + 1).min(due / lane).max(1);
         let width = forced.unwrap_or(even.min(useful).max(lane));
+        // Whoever asked for one node would rather have two than no answer.
+        let width = if job.restarts > 1 { width.max(job.narrowest_that_lasts()) } else { width };
         let width = width.min(cluster.nodes.len()).clamp(narrowest, widest);
         // Where memories differ, a width between two that fit may not fit.
         let width = (narrowest..=width).rfind(|&width| capacities.hold(&demand, width)).unwrap_or(narrowest);

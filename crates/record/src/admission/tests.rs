@@ -111,6 +111,16 @@ fn long_work_that_a_death_has_made_start_over_gets_a_gang_that_can_be_repaired()
 }
 
 #[test]
+fn so_does_work_that_asked_for_one_node_once_it_has_started_over_twice() {
+    let width_after = |restarts| {
+        let mut queue = sized(1, 20, 8, 24);
+        (queue.jobs[0].forced, queue.jobs[0].restarts) = (Some(1), restarts);
+        widths(nodes(3), vec![queue])[0]
+    };
+    assert_eq!([0, 1, 2].map(width_after), [1, 1, 2]);
+}
+
+#[test]
 fn twelve_fits_have_nodes_to_themselves_and_the_quickest_get_the_spare_ones() {
     let seconds = |fit| [9, 9, 3, 9, 9, 7, 9, 9, 7, 5, 9, 16][fit as usize];
     let twelve = || (0..12).map(|fit| sized(fit, seconds(fit), 8, 24)).collect();
