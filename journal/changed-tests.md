@@ -275,3 +275,54 @@ An independent check found it right that `test_domains.py` no longer demands all
 `test_backup.py` looked for a leftover folder that is no longer made, and now looks for any draft. Nobody else has checked that, nor the rewritten `full_voters_keep_their_seats_and_stop_all_new_work`.
 
 `a_map_is_saved_with_a_file_that_is_gone` once failed in its set-up. Its slow evaluation had tiles of one number, and so was refused as `too_large` within about a second, as by 555d46dc. It now has tiles of three, with the same assertions. Nobody else has checked that.
+
+## A second look, at 92b835cf
+
+Someone who wrote none of these changes judged them. "Now" is a build from shortly before that commit. What is not said to have been run was only read.
+
+### Still weaker
+
+| Test | Evidence | What would mend it |
+|---|---|---|
+| `an_upgrade_in_turn_refuses_a_repeated_upload_of_doubles` | The original, with real nodes of 3b9f3e80, still gets `conflict` twice. The new case asserts that difference, and guards only later releases. One identity for both spellings is impossible, but answering a repeat is not | A repeat under a key must be matched by the request's bytes, or by either spelling. The changelog has the upgrade step |
+| `the_new_shell_cannot_predict_amid_an_upgrade` | The original still fails: with one of three nodes upgraded, all three say `unavailable`. That keeps P108, and the new case holds the shell to it. But its "upgraded node" is a whole upgraded cluster, so it does not show a prediction amid an upgrade from 3b9f3e80 | The shell must ask again without `map_only`. The changelog says to upgrade the nodes first |
+| `test_no_node_holds_half_the_rows_of_a_richer_model` | The old form fails for one model of three: with replicates and effects the fullest of 12 nodes held 53,248 of 102,400 rows. The others held 36%. No promise says half | Loans must be bounded by the rows that the borrower already holds |
+| The fit on sixteen nodes in `test_domains.py` | A fit's evaluations may have 9 nodes, and its widest 14, where each had 16. The old form was wrong on a busy machine, since admission leaves out slow nodes on purpose, as at 555d46dc. The memory's limits are the same, and a forced gang of 16 keeps that on bytes. A gang that is narrow for no reason would pass | A report must say which nodes were left out as slow |
+| P109 | Its old words were false at 555d46dc too: ARCHITECTURE.md and maps.md had the exceptions. The new ones left out the product by every entry, which is now added | A known issue, with `a_model_in_time_has_all_its_rows_on_every_node` |
+| `one_loss_hangs_*`, removed | Still nothing sends a tile longer than a frame through a cluster. It took 25 GiB, and no longer reached its cause. Not run | A new case. No fault is known |
+| `a_review_finds_any_one_wrong_entry_*`; `low_rank.rs` | The code of both old forms is gone, so neither can come back. The verdicts [above](#after-9ca1d6ed) stand | A review of a rotation by another route; a rounding that keeps its tolerance |
+| 36 rows of `test_rasters.py` | Sound rasters in memory may still be refused, though the advice must give the answer. Not run again | It is [a chosen cost](rasters-as-shown.md) |
+
+### Made stricter again
+
+| Test | Evidence | Now |
+|---|---|---|
+| `test_unused_columns_take_no_memory` | In seven runs on 400 MB, Python grew by under 1 MB, R by 62 to 63, and the shell by 96 to 110. The shell sends eight parts of 8 MiB at once, and had grown by 94 MB on half the file | Python and R have 100 MB again, on the doubled file. The shell has 150: a smaller share of its file than at first, but **more bytes**. For 100 it must send fewer parts at once |
+| `a_nodes_part_of_the_graph_hardly_grows_*` | The median was the wrong measure. Of 128 nodes, 45 have under 230 tiles and 68 have 353 to 381, so it jumps from 302 to 359 while the fullest falls from 447 to 381 | The fullest node's tiles are held to the old tenth |
+| `messy/` | R itself refuses `relevel()` of an ordered factor, so that draw was wrong. The limit on a cell is in the manual, but any refusal by R passed | Those of a long cell and of like labels must name their cause. The shell may no longer refuse an unused long cell. The fixed seeds pass, and six cases with such a cell |
+| `full_voters_keep_their_seats_*` | The rewrite demands that each ledger reaches its reserve, but nothing looked at the seats. 555d46dc has no reserve and cannot set it up, so this review has not seen it fail | The three full nodes must lose their seats. Ten runs of ten |
+| `test_upgrade.py` | In 1 GiB, 19 of 22 archives pass. Lone nodes of formats 14 to 16 fail an evaluation; that of 14 is `too_large` for its 80,656 sites, as under 555d46dc | Formats 8 to 13 have 1 GiB again |
+| the record's tests of `condemned` | Two assertions still passed if a deletion was forgotten early | They ask both ways. Only tests that forget on purpose accept an unknown file |
+| `test_gradient.py` | 109444/55 and 87 withhold their information | Such a gradient is still held to its bound. The usual cases may withhold none, and other seeds about a tenth. Both cases pass, as do the usual ones |
+
+### The old form was wrong, or the new one is as strict
+
+| Test | Evidence |
+|---|---|
+| `a_shutdown_that_waits_for_each_node_*` | The old demand is impossible while SIGTERM gives up a seat and one disk may be old. The case itself shows that the last two save a result. If one returns from before that, the four see just what the old case showed them. The new form fails on 555d46dc and passes now |
+| the checker's twins | Only `--upgrade-from`, which is new, drops any, and the manual lets last digits differ across an upgrade. It drops those of the new release too if they came before an upgrade's end, so *exactly_once* says nothing of losses amid one |
+| `a_map_is_saved_with_a_file_that_is_gone` (7ef64d60) | It asserts that the validation still waits after the deletion, so a missed race cannot pass. It fails on 555d46dc and passes now |
+| `a_former_voter_keeps_a_deleted_fit_on_its_disk` | Its control counts entries in place of seconds. The 30 s of grace hide nothing: it fails on 555d46dc. It also demands that the vote can return |
+| `test_backup.py` | Its pattern covers the old name. The draft now has no name at all |
+| `test-cells.R`, a bare date | The same trend and assertions, by `as.numeric(day)`. The bare term is refused on purpose, with an upgrade step, and `dates_in_a_frame_of_r_become_a_trend` demands that |
+| `knots.rs` | The old form fails, with a bound of 5.83e-10 for an error of 5.58e-10. It left no room for the worst rounding, which a bound must include. The room is now 3e-11, and no longer 1e-10 |
+| `assert_same_gradient` | The bound's margin went from 3 to 8.7 times the scatter, so 1.2 allows less scatter than 0.6 did. In six models the largest bound is 1.15, and the largest error 0.04 |
+| `stored/main.rs` | A member that has helped to order holds its share by design. Set-up must still read no site, and the share is held below 4,900 of 9,000 |
+| `an_outage_is_taken_for_faulty_memory` | By itself it proves little: it passed on 3b9f3e80, in one run. `a_paused_member_blames_memory_for_its_own_pause` holds the bug: it fails on 555d46dc and passes now |
+| `test_scipy_climbs_*`, `test_wiped_seeds_*` | The first shows that the restricted likelihood does not rule out a range of 100, so the old end was wrong. The second asked for [what is unsafe](bug-suspended-voters.md) |
+
+### What is skipped
+
+The whole suite at 82146b84, as root with Debian's packages, skipped six tests and no case of `tests/bugs`. Three need `--data`. Three Rust tests are ignored for their size:
+`on_a_thousand_cases`, `full_size` and `one_more_change_of_voters`. A case that cannot set itself up fails; only a missing program, right or memory skips it.
+One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.

@@ -79,19 +79,25 @@ def compare(cluster, make, seed, index, way=None):
         return None
     assert "gradient_error_bound" in answer, case
     error = np.array([answer["gradient"][name] for name in parameters]) - gradient
-    ratios = standard_errors(answer, parameters) / np.sqrt(inverse(information).diagonal())
     found = {
         "method": answer["report"]["method"],
         "error": np.sqrt(error @ inverse(information) @ error),
         "bound": answer["gradient_error_bound"],
         "length": np.sqrt(gradient @ inverse(information) @ gradient),
-        "off": abs(ratios - 1).max(),
-        "deviations": max(abs(np.log(ratios)) / probes_deviations(whitened, information)),
+        "has_information": "information" in answer,
+        "withheld": "information_withheld" in answer,
         "between": 0.0,
     }
-    if answer["report"]["product"] == "far_field":
+    if found["withheld"]:
+        assert "cannot estimate it well enough" in answer["information_withheld"], case
+    else:
+        ratios = standard_errors(answer, parameters) / np.sqrt(inverse(information).diagonal())
+        found["off"] = abs(ratios - 1).max()
+        found["deviations"] = max(abs(np.log(ratios)) / probes_deviations(whitened, information))
+    if answer["report"]["product"] == "far_field" and not found["withheld"]:
         twin = cluster.evaluate(fit, parameters, **fields, product="every_entry")
-        if twin["state"] == "saved" and twin["report"]["attempts"] == answer["report"]["attempts"] == 1:
+        found["withheld"] = "information_withheld" in twin
+        if "information" in twin and twin["report"]["attempts"] == answer["report"]["attempts"] == 1:
             found["between"] = abs(standard_errors(answer, parameters) / standard_errors(twin, parameters) - 1).max()
     figures = " ".join(f"{name} {value:.2g}" for name, value in list(found.items())[1:])
     print(f"{figures} {found['method']} {answer['report']['product']} {mean} {case}")
@@ -108,8 +114,11 @@ def test_gradients_are_within_their_bounds(cluster, pytestconfig, make):
     print(f"seed {seed}, {len(found)} of {count} cases; at most:\n{found.groupby('method').max()}")
     assert (found.error <= found.bound + REFERENCE_ERROR).all()
     # The usual cases need no allowance for a long gradient, though some others do.
-    share = 0 if seed == 1 and count <= 32 else GRADIENT_SHARE
+    is_usual = seed == 1 and count <= 32
+    share = 0 if is_usual else GRADIENT_SHARE
     assert (found.error < np.maximum(GRADIENT_ERROR, share * found.length)).all()
+    assert found.withheld.sum() <= (0 if is_usual else 1 + count // 10)
+    found = found[found.has_information]
     # The information is an estimate from random probes. No standard error is off by more than they explain, and most by far less.
     assert (found.deviations < DEVIATIONS).all() and (found.between < BETWEEN_PRODUCTS).all()
     assert found.off.median() < 0.05 and found.off.quantile(0.75) < 0.1

@@ -15,8 +15,8 @@ from test_parts import send, split
 each_archive = pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name.removesuffix(".tar.xz"))
 
 
-def cluster_on(directory):
-    return FixedCluster(len(list(directory.glob("node-*"))), directory)
+def cluster_on(directory, **options):
+    return FixedCluster(len(list(directory.glob("node-*"))), directory, **options)
 
 
 def assert_still_says(now, before, where):
@@ -69,7 +69,8 @@ def assert_work_in_parts_goes_on(cluster, answers):
 @each_archive
 def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
     answers = unpack(archive, tmp_path)
-    with cluster_on(tmp_path) as cluster:
+    is_large = any(dataset["n"] >= 80_000 for dataset in answers["got"]["/v1/datasets"]["datasets"])
+    with cluster_on(tmp_path, memory="2GiB" if is_large else "1GiB") as cluster:
         cluster.start_all()
         assert_nothing_is_lost(cluster, answers)
 

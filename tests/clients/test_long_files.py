@@ -62,7 +62,7 @@ def test_unused_columns_take_no_memory(interface, tables, cluster, run, r_librar
 
     # The parts that the shell has in flight take about 100 MB, however long the file is.
     growth = peak(long) - peak(short)
-    assert growth < long.stat().st_size / 2
+    assert growth < (150e6 if interface == "shell" else 100e6)
 
 
 def test_r_sends_each_file_once(tables, cluster, run, r_library):

@@ -18,6 +18,16 @@ DOORS = "shell", "python", "r"
 RASTERS, PLACED = ("geotiff", "netcdf"), ("points", "geotiff", "netcdf")
 
 
+class Excuses(list):
+    """The refusals that a case in doubt accepts."""
+
+    def allow(self, doors, saying=""):
+        self.append((doors, saying))
+
+    def cover(self, door, refusal):
+        return any(door in doors and saying in str(refusal) for doors, saying in self)
+
+
 class Part:
     """The data or the new sites. A holder fills in the `ways` in which each door is given it."""
 
@@ -41,10 +51,10 @@ class Part:
     def note(self, words):
         self.case.notes.append(f"{self.name}: {words}")
 
-    def doubt(self, words, doors=DOORS):
-        """These doors may refuse the case. If they answer, it must still be rightly."""
+    def doubt(self, words, doors=DOORS, saying=""):
+        """These doors may refuse the case, saying that. If they answer, it must still be rightly."""
         self.note(f"in doubt: {words}")
-        self.case.may_refuse |= set(doors)
+        self.case.excuses.allow(doors, saying)
 
     def zone(self):
         """Draws a time zone, or none."""
@@ -73,7 +83,7 @@ class Case:
 
     def __init__(self, seed, index, folder):
         self.dice = dice = Dice(seed, index)
-        self.folder, self.notes, self.may_refuse = folder, [], set()
+        self.folder, self.notes, self.excuses = folder, [], Excuses()
         # The shell reads only tables in files, and has no expressions.
         self.suits_shell = dice.chance(0.3)
         self.holders = [dice.pick(["csv", "csv", "parquet"] if self.suits_shell else ["frame", *HOLDERS]) for _ in range(2)]
@@ -123,7 +133,7 @@ class Case:
         labels = dice.pick(truth.CODES if self.has_raster else [truth.TRUTHS] * 2 + truth.WORDS + truth.NUMERALS)
         if labels in truth.ALIKE:
             self.notes.append("in doubt: labels that differ only in case or spacing")
-            self.may_refuse |= {"shell", "python", "r"}
+            self.excuses.allow(DOORS, "write them alike")
         # Only a type makes a factor of numerals.
         is_evident = labels not in truth.NUMERALS or self.holders[0] in ("parquet", "frame", "points")
         cells = dice.shuffled((labels * ROWS)[:ROWS]) + [dice.pick(labels[dice.pick([0, 1]) :]) for _ in range(NEW)]
@@ -177,7 +187,7 @@ class Case:
             Term(f"scale({name})", f"scale({name})", h),
         ]
         if self.dice.chance(0.15):
-            self.may_refuse |= {"python", "r"}
+            self.excuses.allow(["python", "r"])
             terms = [
                 Term(f"I(1.0 * ({name} > {name}.median()))", f"I({name} > median({name}))", lambda: 1.0 * (h() > np.median(h()[:ROWS]))),
                 Term(f"I({name} - {name}.mean())", f"I({name} - mean({name}))", h),
@@ -240,7 +250,7 @@ class Case:
         if "loglik" in answer and not abs(answer["loglik"] - loglik) < 1e-6 * abs(loglik):
             return f"WRONG log-likelihood: {answer['loglik']} for {loglik}"
         if "refusal" in answer:
-            return None if door in self.may_refuse else f"refused: {answer['refusal']}"
+            return None if self.excuses.cover(door, answer["refusal"]) else f"refused: {answer['refusal']}"
         means = np.array(answer["means"], float)
         if self.new.holder in RASTERS:
             # A map may list its cells in any order, but must say where they are.

@@ -8,7 +8,7 @@ import numpy as np
 import pandas as pd
 
 from . import truth
-from .case import NEW, ROWS, Part
+from .case import NEW, ROWS, Excuses, Part
 from .maps import Map
 from .truth import Column, Dice
 
@@ -26,7 +26,7 @@ class Export:
 
     def __init__(self, seed, index, folder):
         self.dice = dice = Dice(seed, index)
-        self.folder, self.notes, self.may_refuse, self.reading = folder, [], set(), {}
+        self.folder, self.notes, self.excuses, self.reading = folder, [], Excuses(), {}
         self.marks = {"time": Column("day", "moment", [])}
         self.data, self.new = (
             Part(self, name, dice.pick(["csv", "german", "zip", "xlsx", "parquet"]), None, None, None, None)
@@ -183,6 +183,7 @@ class Export:
             found = np.array(answer[name], float)
             if found.shape != np.shape(right[name]) or not np.allclose(found, right[name], 1e-6, 1e-4, True):
                 return f"WRONG {name}: {found} for {right[name]}"
-        if "refusal" in answer and door not in self.may_refuse and not self.map.explains(answer["refusal"]):
+        refusal = answer.get("refusal")
+        if "refusal" in answer and not self.excuses.cover(door, refusal) and not self.map.explains(refusal):
             return f"refused: {answer['refusal']}"
         return self.map.fault(answer, in_period[1:])

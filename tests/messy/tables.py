@@ -18,8 +18,8 @@ NOTES = ["", "ok", '6" pipe', "wet, cold", "two\nlines", 'said "no"\r\ntwice', "
 def give(part, path):
     part.ways = {"shell": path, "python": path, "r": {"path": str(path), "by": part.dice.pick(["path", "path", "cholla_read"])}}
     part.note(f"{path.name}, in R by {part.ways['r']['by']}")
-    if part.ways["r"]["by"] == "cholla_read" and f"{part.name}: in doubt: a very long cell" in part.case.notes:
-        part.doubt("without a model, every column is used", ["r"])
+    if part.ways["r"]["by"] == "cholla_read" and f"{part.name}: a very long cell" in part.case.notes:
+        part.doubt("without a model, every column is used", ["r"], "is longer than 4096 bytes")
     numerals = [column.labels for column in part.columns if column.labels in truth.NUMERALS and "3b" not in column.labels]
     if part.ways["r"]["by"] == "cholla_read" and not part.is_data and any(len(set(map(float, it))) < 3 for it in numerals):
         part.doubt("without a model, a few such labels pass for numbers", ["r"])
@@ -61,7 +61,7 @@ def csv(part):
         cells.insert(dice.pick([0, len(cells)]), [name, *(dice.pick(NOTES) for _ in range(count))])
     if dice.chance(0.02):
         cells.append(["outline", "POLYGON " + "1 2 " * 40_000, *[""] * (count - 1)])
-        part.doubt("a very long cell", ["shell"])
+        part.note("a very long cell")
     quotes_all, pad = dice.chance(0.3), dice.pick(["", "", "", " ", "\t"])
 
     def quoted(cell):

@@ -30,14 +30,14 @@ def download(cluster, dataset, node=0):
 class FixedCluster(Cluster):
     """Nodes at fixed addresses, because a folder knows its voters by address. Entering starts no node."""
 
-    def __init__(self, nodes, directory):
+    def __init__(self, nodes, directory, memory="2GiB"):
         self.directory, self.restarted = Path(directory), []
         hosts = [f"127.74.{nodes}.{node + 1}" for node in range(nodes)]
         self.urls = [f"http://{host}:7401" for host in hosts]
         self.addresses = [f"{host}:7400" for host in hosts]
         self.nodes = [{"data": self.directory / f"node-{node}"} for node in range(nodes)]
         for node, host in zip(self.nodes, hosts):
-            node["command"] = [BINARY, "node", "--data", node["data"], "--threads=1", "--memory=2GiB"]
+            node["command"] = [BINARY, "node", "--data", node["data"], "--threads=1", f"--memory={memory}"]
             node["command"] += [f"--listen={host}:7400", f"--http={host}:7401"]
             node["command"] += ["--seeds", ",".join(self.addresses)]
             node["command"] += ["--secret-file", self.directory / "secret", "--token-file", self.directory / "token"]

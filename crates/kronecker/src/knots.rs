@@ -145,7 +145,7 @@ mod tests {
                     tile::dot(&knots.weights[mode], &knots.values.iter().map(inverse).collect_vec());
                 worst = worst.max((combined / inverse(value) - 1.0).abs());
             }
-            assert!(worst <= knots.error && knots.error < 1.01 * worst + 1e-10, "{worst} {}", knots.error);
+            assert!(worst <= knots.error && knots.error < 1.01 * worst + 3e-11, "{worst} {}", knots.error);
             assert!(knots.error < 1.01 * tolerance && knots.count() <= *most, "{}", knots.count());
         }
     }

@@ -63,8 +63,9 @@ fn a_nodes_part_of_the_graph_hardly_grows_when_sites_and_nodes_quadruple() {
         izip!(0.., counts_on_a_strip(32), counts_on_a_strip(128), [110, 130, 160])
     {
         // The hosts of upper levels get fewer spans. They are about half of a gang, so the median of the tiles jumps.
-        let medians = [&few, &many].map(|all| all[all.len() / 2]);
-        assert!(nth == 0 || 100 * medians[1] <= percent * medians[0], "{medians:?}");
+        // The fullest node's tiles are held in its place.
+        let held = [&few, &many].map(|all| all[if nth == 0 { all.len() - 1 } else { all.len() / 2 }]);
+        assert!(100 * held[1] <= percent * held[0], "{held:?}");
         let mean = |counts: &[usize]| counts.iter().sum::<usize>() / counts.len();
         let [few, many] =
             [few, many].map(|all| [mean(&all[..all.len() - 2]), all[all.len() * 3 / 4], all[all.len() - 3]]);

@@ -45,7 +45,17 @@ def outcome():
         # The leader learns of a full disk from the next heartbeat.
         time.sleep(3)
         answer = patiently(lambda: nodes.evaluate(fit, POINT, asked), 40)
-        return answer["state"] if isinstance(answer, dict) else str(answer)
+        if not isinstance(answer, dict):
+            return str(answer)
+
+        def seated():
+            names, now = nodes.ids(), nodes.status()["voters"]
+            return [node for node in voters[:3] if names.get(node) in now]
+
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not patiently(seated, 30), "the seats to move", 120)
+        kept = patiently(seated, 30)
+        return answer["state"] + (f", while the full nodes {kept} still vote" if kept else "")
 
 
 seen = outcome()

@@ -675,7 +675,9 @@ fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
     };
     state.take(Command::ExpectUpload([2; 32])).unwrap();
     assert!(matches!(state.order(upload([2; 32])), Err(Error::OverQuota { .. })));
-    assert_eq!(state.condemned(&[HASH, [2; 32]], true), [[2; 32]]);
+    for or_unknown in [false, true] {
+        assert_eq!(state.condemned(&[HASH, [2; 32]], or_unknown), [[2; 32]]);
+    }
     state.order(upload(HASH)).unwrap();
 }
 
@@ -991,7 +993,9 @@ fn a_backup_keeps_the_files_of_its_moment_and_no_others() {
     state.order(Order::RecordDataset(file(3))).unwrap();
     (1..=3).for_each(|id| drop(state.order(Order::DeleteDataset(id))));
     let all = [HASH, [2; 32], [3; 32]];
-    assert_eq!(state.condemned(&all, true), [[3; 32]]);
+    for or_unknown in [false, true] {
+        assert_eq!(state.condemned(&all, or_unknown), [[3; 32]]);
+    }
     assert_eq!(state.show_held(7, 2).unwrap().sources.len(), 2);
     state.take(Command::ReleaseHold(7)).unwrap();
     assert_eq!(state.condemned(&all, false), all);
