@@ -125,6 +125,10 @@ impl Disk {
         self.ailments.unless_hung(|| fs::metadata(self.path(hash))).is_ok()
     }
 
+    pub fn check_room_for(&self, size: u64) -> io::Result<()> {
+        self.ailments.unless_hung(|| check_room(&self.folder, size))
+    }
+
     /// The whole file, if it is there and undamaged.
     pub fn read(&self, hash: &Digest) -> Option<Verified> {
         Verified::open_watched(&self.path(hash), *hash, &self.ailments).ok()
@@ -153,7 +157,7 @@ impl Disk {
         self.sync(&self.sound_copy(hash)?)
     }
 
-    /// The same, for a copy that is to count from this [`date`](dates) on.
+    /// The same, for a copy that is to count from this `date` on.
     pub fn renew(&self, hash: &Digest, date: Option<Position>) -> io::Result<()> {
         let file = self.sound_copy(hash)?;
         dates::advance(&file, date)?;

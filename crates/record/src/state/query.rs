@@ -108,6 +108,12 @@ pub enum Query {
     CutOffUploads,
     /// Whether a dataset exists only for loans.
     IsLent(DatasetId),
+    /// Some of the files that a member is to fetch or check, beyond those in its assignments.
+    LaterFetches {
+        member: MemberId,
+        /// In bytes.
+        longest: u64,
+    },
 }
 
 impl Query {
@@ -132,6 +138,7 @@ impl State {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
             Query::CutOffUploads => Reply::Condemned(self.cut_off_uploads.iter().copied().collect()),
             Query::IsLent(id) => Reply::Flag(self.lent.contains_key(id)),
+            Query::LaterFetches { member, longest } => Reply::Datasets(self.later_fetches(*member, *longest)),
             Query::Index => Reply::Index(self.index),
             Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
                 Some(pages) => Reply::KeyPages(pages),
@@ -149,7 +156,7 @@ impl State {
             Query::Tokens(caller) => Reply::Tokens(self.tokens.list(caller)?),
             Query::UploadTargets(hash) => Reply::Targets(self.upload_targets(*hash), self.copies_required()),
             Query::Surplus(beside) => Reply::Condemned(self.surplus(beside)),
-            Query::Uploads(caller) => Reply::Uploads(self.show_uploads(caller)),
+            Query::Uploads(caller) => Reply::Uploads(self.show_uploads(caller, self.now)),
             Query::UploadAsAWhole(caller, id) => {
                 let parts =
                     self.own_upload(caller, *id)?.all_parts()?.iter().map(|it| self.show_file(it)).collect();
@@ -279,7 +286,7 @@ impl State {
             Subject::Evaluation((id, seq)) if seq >= self.series(id).submitted() => {
                 return Err(Error::NotFound(Kind::Evaluation));
             }
-            Subject::Upload(id) => Reply::Upload(self.show_upload(id)?),
+            Subject::Upload(id) => Reply::Upload(self.show_upload(id, self.now)?),
             Subject::Nothing => Reply::Done,
             Subject::AtWork => return Err(Error::WasAtWork),
             Subject::Missing(kind) => return Err(Error::NotFound(kind)),
