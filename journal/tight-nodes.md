@@ -31,3 +31,7 @@ The other 44 draws were never refused. So none that kept within its memory then 
 
 An evaluation of two million sites was cancelled at twelve moments while they were read, ordered and prepared. Each took effect within 0.5 s of processor time.
 `tests/bugs/memory/a_cancellation_interrupts_an_ordering.py` keeps that.
+
+## The eleven cases
+
+The cases of memory that independent testing found in 555d46dc were each run six to eight times on d612fe0d, 77 runs in all, on crowded cores. All passed.
