@@ -17,3 +17,8 @@ It now gets the counted size. The test is `tests/bugs/numbers/the_filters_fallba
 
 A smooth panel with next to no nugget is refused by both methods. We tried three with the fallback, of 20 and 100 stations and nuggets from 1e-9 to 1e-6, and the filter's bounds of 7e-7 to 4e-5 stood.
 They would need the filter in double-double, which was not built. `tests/bugs/numbers/a_smooth_panel_with_next_to_no_nugget_is_refused.py` is expected to fail.
+
+An outage of a region gets a large panel refused too, and its validation with it: 2,400 stations, of which 30% miss four of ten times. The square of the gaps' defect is 1.8, against 0.0002 for the complete panel, so there is no bound to plan a retry from.
+We built a retry with a budget 256 times smaller. The complete panel's defect fell by as much, but that of the gaps only to 0.39, so the retry was taken out again.
+So the windows overlook something that no budget brings in. A guess: a leaf on the outage's edge does not count as part of it, and so does not join the halo.
+`tests/bugs/numbers/a_regional_outage_gets_a_large_panel_refused.py` is expected to fail.

@@ -37,11 +37,25 @@ The check is unchanged.
 
 The first, second and fourth came before the points had their own record, which chooses the same neighbours.
 
+That last search was stopped at its 69th problem, which was no hang. The node answers it in 12 s, with a bound of 1.3e-16. That is below the Fourier transform's own error, so the search was waiting for its dense solution of 6,144 sites to 30 digits. It now says so.
+
+It also used to cancel large problems that gave way, with no verdict. Now each is tried again at a size that the whole factor can take, and the search fails if the problem was an ordinary one.
+
+### After the mends of [layers](bug-wrong-height.md) and [mixings](bug-small-fault-in-a-mixing.md)
+
+The seeds were fresh. The first two rows have the numerics of 38f60e09, and the others those of 66b28f72.
+
+| Search | Result |
+|---|---|
+| `layouts.py --layer z --seed 100 --count 40 --sites 20000 70000` | all answered at the first attempt |
+| `layouts.py --layer time --seed 200 --count 30 --sites 20000 70000` | all answered at the first attempt |
+| `layouts.py --seed 731000 --count 200`, of 20,000 to 400,000 sites, in four parts | all answered at the first attempt |
+| `search.py --sites 600`, seed 4251319443 | none of 1,728 over its bound; 20 were refused |
+| `search.py --ring-sites 30000 --whole-rows 2000` on rings by the multiscale method, seed 848606741 | none of 96 over its bound; 2 were singular. 18 gave way and were made smaller, none of them ordinary |
+
 ## Not done
 
-- The search on rings was stopped after seven minutes on three shared cores, while it waited for its 69th problem. We do not know whether that was slow or hung. `search.py` also still cancels large problems that give way.
 - No fit of 800,000 sites was run, and no gang of more than five nodes. Cells now have more neighbours beside gaps, so a wide gang may be sent more.
-- Four million sites on the sphere were not tried again, and have no test.
-- No new attempt was made at [draws with next to no nugget](bug-large-smooth-maps.md), [strong trends](bug-endless-range.md), [ill-conditioned hypotheses](bug-hypothesis-out-of-reach.md) or [terms on flagged rows](bug-fewer-sound-rows-than-terms.md).
+- No new attempt was made at [strong trends](bug-endless-range.md), [ill-conditioned hypotheses](bug-hypothesis-out-of-reach.md) or [terms on flagged rows](bug-fewer-sound-rows-than-terms.md).
   Each needs more of the arithmetic in double-double, and keeps its test that is expected to fail.
 - Five small predictions were once seen to be `inaccurate` by the multiscale method and answered by the whole factor. That was not looked into.

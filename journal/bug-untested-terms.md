@@ -24,6 +24,7 @@ It also plants faults in the far field of 65,000 sites, where the [narrower witn
 |---|---|---|
 | a small fault in a mixing | faults of the size of the checksum's allowance, with nuggets from 1e-3 to 3e-8 | **over the bound,** and [mended](bug-small-fault-in-a-mixing.md) |
 | data that lines up with the far field's roundings | `crates/farfield/tests/lined_up.rs` makes each vector the error of the last one's product, on a lattice, on repeated sites, at an offset of 1e7 and on the sphere | the form's error rose from about 0.001 of its charge to at most 0.087. H1 to H3 stay hypotheses |
+| a bit that flips while a number is made | `python -m audit.flips 640213 16 whole_gradient`, with 128 flips in real nodes | no answer was wrong. But the flip that `while_a_term_of_a_gradient_is_made` plants is [still open](bug-flipped-bit-in-a-node.md), and is a known issue again. None was aimed at parsing |
 | the Matérn's `largest_change` | the slope is `2^(1−ν) r^ν K_(1−ν)(r) / Γ(ν)`. Below ν = 1/2 that is at most `r^(2ν−1)` times `2^(1−2ν) Γ(1−ν) / Γ(ν)`, which rises to 1 at 1/2 | it is a bound; `crates/covariance/tests/matern.rs` holds it against the values |
 
 The constants that were counted by hand were not counted again, and a fit that meets the same probes twice was not tried.
