@@ -275,9 +275,9 @@ impl Ledger {
         self.context.store.lock().is_some()
     }
 
-    /// How often the cluster has been recovered.
-    pub fn recoveries(&self) -> u32 {
-        self.context.directory.borrow().lineage.map_or(0, |lineage| lineage.recoveries())
+    /// A name for the cluster's last recovery, which tells it from one that began at another survivor.
+    pub fn last_recovery(&self) -> Option<String> {
+        self.context.directory.borrow().lineage?.last_recovery()
     }
 
     /// A position at or after all that was committed when this was called.
@@ -296,6 +296,11 @@ impl Ledger {
     /// Whether every recovery is known to have kept the log up to this `position`.
     pub fn remembers(&self, position: Position) -> bool {
         self.context.directory.borrow().lineage.is_some_and(|lineage| lineage.includes(position))
+    }
+
+    /// Some of the files of up to `longest` bytes that this node is to fetch or check, beyond those in its assignments.
+    pub async fn later_fetches(&self, longest: u64) -> Result<Vec<Dataset>, Error> {
+        expect!(self.read(Query::LaterFetches { member: self.me(), longest }).await, Datasets)
     }
 
     /// Whether a dataset exists only for loans, and goes with the last of them.

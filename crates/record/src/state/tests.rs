@@ -675,7 +675,9 @@ fn the_copies_of_an_upload_that_is_over_quota_are_erased() {
     };
     state.take(Command::ExpectUpload([2; 32])).unwrap();
     assert!(matches!(state.order(upload([2; 32])), Err(Error::OverQuota { .. })));
-    assert_eq!(state.condemned(&[HASH, [2; 32]], true), [[2; 32]]);
+    for or_unknown in [false, true] {
+        assert_eq!(state.condemned(&[HASH, [2; 32]], or_unknown), [[2; 32]]);
+    }
     state.order(upload(HASH)).unwrap();
 }
 
@@ -738,6 +740,9 @@ fn a_member_is_told_of_few_fetches_and_the_scarcest_first_and_none_holds_up_the_
     let first = told(&state);
     assert_eq!((first.len(), state.assignments(3).unwrap().owed_copies), (32, 101));
     assert!(first[..5].iter().all(|hash| scarce.contains(hash)));
+    let later = state.later_fetches(3, 9);
+    assert!(later.len() == 101 - 32 && later.iter().all(|file| !first.contains(&file.hash)));
+    assert_eq!(state.later_fetches(3, 8), []);
     first.iter().for_each(|&hash| state.discount_copy(3, hash));
     assert_eq!(told(&state).len(), 96);
 }
@@ -991,7 +996,9 @@ fn a_backup_keeps_the_files_of_its_moment_and_no_others() {
     state.order(Order::RecordDataset(file(3))).unwrap();
     (1..=3).for_each(|id| drop(state.order(Order::DeleteDataset(id))));
     let all = [HASH, [2; 32], [3; 32]];
-    assert_eq!(state.condemned(&all, true), [[3; 32]]);
+    for or_unknown in [false, true] {
+        assert_eq!(state.condemned(&all, or_unknown), [[3; 32]]);
+    }
     assert_eq!(state.show_held(7, 2).unwrap().sources.len(), 2);
     state.take(Command::ReleaseHold(7)).unwrap();
     assert_eq!(state.condemned(&all, false), all);
