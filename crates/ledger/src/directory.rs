@@ -107,7 +107,8 @@ impl Lineage {
         let kept = |back: usize| Some([self.kept].iter().chain(&self.kept_before).nth(back)?.as_ref()?.index);
         match self.recoveries.checked_sub(position.recoveries).map(|missed| missed as usize) {
             Some(0) => position == self.position(position.index),
-            Some(missed) => position.kept == kept(missed) && Some(position.index) <= kept(missed - 1),
+            // Of an earlier recovery we do not know the draw, so it may have been a rival of ours.
+            Some(missed) => position.recoveries == 0 && Some(position.index) <= kept(missed - 1),
             None => false,
         }
     }
@@ -174,15 +175,16 @@ mod tests {
         let first = Lineage::new(ClusterId(1));
         let (second, rival) = (first.recovered(at(10)), first.recovered(at(7)));
         let third = second.recovered(at(20));
+        assert!([first.position(10), third.position(99)].iter().all(|&it| third.includes(it)));
         assert!(
-            [first.position(10), second.position(20), third.position(99)]
-                .iter()
-                .all(|&it| third.includes(it))
-        );
-        assert!(
-            [first.position(11), second.position(21), rival.position(9)]
-                .iter()
-                .all(|&it| !third.includes(it))
+            [
+                first.position(11),
+                second.position(21),
+                rival.position(9),
+                first.recovered(at(10)).position(15)
+            ]
+            .iter()
+            .all(|&it| !third.includes(it))
         );
         assert!(!second.includes(rival.position(9)) && !second.includes(third.position(21)));
     }

@@ -14,6 +14,8 @@ const MANY: f64 = 10.0;
 const ROUNDING: f64 = 2e-7;
 /// A point of a grid may be off by this share of a step, for want of digits.
 const GRID_SLACK: f64 = 0.02;
+/// The least chance that a site is midway between the outermost ones, as a source amid rings is by design.
+const CENTRAL: f64 = 0.1;
 /// So many first rows may sum up those below them: a grand total, and the first group's.
 const HEADS: usize = 2;
 
@@ -69,7 +71,8 @@ impl Run {
         let steps = (number - self.least) / self.step;
         let is_on_grid = (steps - steps.round()).abs() <= GRID_SLACK && !self.is_far_from(number);
         let width = if is_on_grid { width.max(self.step) } else { width };
-        Some((width / self.distance(number).max(self.most - self.least)).min(1.0))
+        let least = if (number - self.least.midpoint(self.most)).abs() <= width { CENTRAL } else { 0.0 };
+        Some((width / self.distance(number).max(self.most - self.least)).clamp(least, 1.0))
     }
 }
 

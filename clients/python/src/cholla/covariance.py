@@ -15,8 +15,9 @@ MATERN = ("variance", "range", "smoothness", "nugget")
 
 
 class Nugget(float):
-    """One of a fit's several nuggets. In any mapping, it keeps the `levels` that they belong to."""
+    """One of a fit's several nuggets. In any mapping, it keeps its `name` and the `levels` that they belong to."""
 
+    name: str = ""
     levels: tuple[object, ...] = ()
 
 
@@ -53,7 +54,7 @@ class Parameters(tuple[float, ...]):
         values = dict(zip(self._fields, self, strict=True))
         for name in (it for it in self._fields if self._levels and it.startswith("nugget")):
             values[name] = nugget = Nugget(values[name])
-            nugget.levels = self._levels
+            nugget.name, nugget.levels = name, self._levels
         return values
 
     def _replace(self, **changed: float) -> Self:

@@ -714,7 +714,8 @@ class Model:
         """A fit's nuggets follow their labels, which these rows may have fewer of. Its pollutants must keep their places."""
         values = dict(given or {})
         levels = next((list(it.levels) for it in values.values() if isinstance(it, Nugget)), [])
-        if not levels or (own := self.nugget_levels) in ([], levels):
+        is_renamed = any(isinstance(it, Nugget) and it.name != name for name, it in values.items())
+        if not levels or is_renamed or (own := self.nugget_levels) in ([], levels):
             return values
         if self._data.marks.pollutant:
             if any(str(it).lower() == str(other).lower() for it, other in zip(own, levels[::-1], strict=False)):

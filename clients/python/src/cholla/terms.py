@@ -171,6 +171,7 @@ def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
             raise InvalidInput(f"between terms, `{token}` is no arithmetic; put that in `I()`, as in 'I(height ** 2)' or 'I(1 / height)'")
         opened += [place] * (token == "(")
         operand = tokens[opened.pop() : place] if token == ")" else [token]
+        product = [] if "+" in operand else product
 
 
 def _has_tilde(token: Any) -> bool:

@@ -79,13 +79,16 @@ struct Marked {
 #[derive(Default)]
 struct Series {
     count: usize,
+    /// The numbers of its first row and of its last, from 1.
+    ends: Option<[usize; 2]>,
     /// The first few different ones, each with its place unless it came again.
     labels: BTreeMap<String, Option<Place>>,
 }
 
 impl Series {
-    fn add(&mut self, cell: &str, place: Place) {
+    fn add(&mut self, cell: &str, place: Place, row: usize) {
         self.count += 1;
+        self.ends.get_or_insert([row; 2])[1] = row;
         if let Some(known) = self.labels.get_mut(cell) {
             *known = None;
         } else if self.labels.len() < FEW {
@@ -94,9 +97,11 @@ impl Series {
     }
 
     /// Each group has one subtotal, while a category such as `Total nitrogen` comes again.
+    /// It stands above its group or below, so one is at an end of the table, beside at most a few grand totals.
     fn first_subtotal(&self, rows: usize) -> Option<Place> {
         let lone = || self.labels.values().flatten().copied();
-        lone().min().filter(|_| lone().count() >= 2 && 2 * self.count < rows)
+        let is_at_an_end = self.ends.is_some_and(|[first, last]| first <= 2 || last + 3 >= rows);
+        lone().min().filter(|_| is_at_an_end && lone().count() >= 2 && 2 * self.count < rows)
     }
 }
 
@@ -106,10 +111,12 @@ pub struct Totals {
     marked: BTreeMap<(usize, bool), Marked>,
     /// By column and word.
     series: BTreeMap<(usize, &'static str), Series>,
+    rows: usize,
 }
 
 impl Totals {
     pub fn add(&mut self, row: &StringRecord, place: Place) {
+        self.rows += 1;
         for (&(column, _), Marked { different, .. }) in &mut self.marked {
             if different.len() <= FEW && !different.iter().any(|it| *it == row[column]) {
                 different.push(row[column].into());
@@ -118,7 +125,7 @@ impl Totals {
         let filled = row.iter().map(trimmed).enumerate().filter(|(_, cell)| !cell.is_empty());
         for (nth, (column, cell)) in filled.enumerate() {
             if let Some(word) = word_at_an_end(cell) {
-                self.series.entry((column, word)).or_default().add(cell, place);
+                self.series.entry((column, word)).or_default().add(cell, place, self.rows);
             }
             let Some(mark) = mark(cell, nth == 0).filter(|&mark| nth == 0 || mark >= Mark::Mean) else {
                 continue;
@@ -149,7 +156,7 @@ impl Totals {
                 it.different.len() > FEW || it.count <= FEW && (are_last || it.strongest == Mark::Total);
             (are_last || are_rare) && (it.open_their_rows || is_no_category)
         };
-        let subtotals = self.series.values().filter_map(|it| it.first_subtotal(rows));
+        let subtotals = self.series.values().filter_map(|it| it.first_subtotal(self.rows));
         self.marked.values().filter(is_doubtful).map(|it| it.first).chain(subtotals).min()
     }
 }
