@@ -10,3 +10,4 @@ Found by independent testing of those fixes, before their release. The cases are
 | A site amid rings or a grid is refused as a row of means | Its place counted as a rare chance | mended for a site midway between the outermost ones | `a_site_amid_a_ring_is_refused_as_a_mean` |
 | Two names such as `Bayan sum` are refused as subtotals | Two such words were enough | mended unless one is at an end of the table, as a subtotal would be | `two_place_names_are_refused_as_subtotals` |
 | Python refuses `(a + b) * (b + c)` as a square | It passed over the brackets | mended | `python_refuses_crossed_sums_that_share_a_term` |
+| R refuses `value ~ . - day` for its dates | A column that was taken out counted as a term | mended | `r_refuses_dates_that_a_formula_leaves_out` |
