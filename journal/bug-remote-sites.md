@@ -50,6 +50,7 @@ The seeds were fresh. The first two rows have the numerics of 38f60e09, and the 
 | `layouts.py --layer z --seed 100 --count 40 --sites 20000 70000` | all answered at the first attempt |
 | `layouts.py --layer time --seed 200 --count 30 --sites 20000 70000` | all answered at the first attempt |
 | `layouts.py --seed 731000 --count 200`, of 20,000 to 400,000 sites, in four parts | all answered at the first attempt |
+| `layouts.py --layer z --seed 300 --count 4 --sites 85000 130000 --nodes 3` | all answered at the first attempt |
 | `search.py --sites 600`, seed 4251319443 | none of 1,728 over its bound; 20 were refused |
 | `search.py --ring-sites 30000 --whole-rows 2000` on rings by the multiscale method, seed 848606741 | none of 96 over its bound; 2 were singular. 18 gave way and were made smaller, none of them ordinary |
 

@@ -16,7 +16,7 @@ It also plants faults in the far field of 65,000 sites, where the [narrower witn
 
 ## Lemma 33
 
-`a_table_is_within_its_errors_in_every_grade` holds 400 drawn tables against double-double. Their errors are too far below the charges to show a missing term. So it also works out both mended charges term by term, as the paper has them, and requires that the code charges as much.
+`a_table_is_within_its_errors_in_every_grade` holds 400 drawn tables against double-double. Their errors are too far below the charges to show a missing term. So it also works out both mended charges term by term, as the paper has them, and requires that the code charges as much. It fails if either mend is taken out.
 
 ## The paper's other open points
 
