@@ -99,6 +99,10 @@ impl Draft {
         self
     }
 
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        super::room::check_room(&self.folder, bytes).is_ok()
+    }
+
     pub fn content(&self) -> &Content {
         &self.content
     }

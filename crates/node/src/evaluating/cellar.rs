@@ -19,11 +19,12 @@ impl Cellar {
         Self { file, places: HashMap::new(), is_full: false }
     }
 
-    /// Returns whether the disk has taken them.
+    /// Returns whether the disk has taken them. Spares leave as much room as they take, for results and uploads.
     pub fn put(&mut self, tile: Tile, bytes: &[u8]) -> bool {
         if !self.is_full && !self.places.contains_key(&tile) {
             self.places.insert(tile, (self.file.content().size(), bytes.len(), blake3::hash(bytes)));
-            self.is_full = self.file.append(bytes).is_err();
+            let needed = self.file.content().size() + 2 * bytes.len() as u64;
+            self.is_full = !self.file.has_room_for(needed) || self.file.append(bytes).is_err();
         }
         !self.is_full
     }

@@ -52,8 +52,8 @@ impl Screening {
             return None;
         }
         let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
-        let Self { faults, unsettled, .. } = self;
-        Some(Self { stage: Stage::OnSoundRows(kept), faults, unsettled, ..Self::default() })
+        let Self { faults, unsettled, still_far_off, .. } = self;
+        Some(Self { stage: Stage::OnSoundRows(kept), faults, unsettled, still_far_off, ..Self::default() })
     }
 
     /// Gives the last round's prediction all the rows, their flags and any warnings.

@@ -60,6 +60,8 @@ pub struct Screening {
     tried: Vec<Range<usize>>,
     /// Places in the [series](Series), and their shift on the scale where the model is Gaussian.
     faults: Vec<(Range<usize>, f64)>,
+    /// The places whose shifts mostly cancel, and yet leave far more than a sound row could have. Known once the search has ended.
+    still_far_off: Vec<usize>,
     /// Those that have been withdrawn, once for each time.
     withdrawn: Vec<Range<usize>>,
     /// The stretches that the last round shifted, each with that change and its sum of `x` before it.
@@ -149,7 +151,12 @@ impl Screening {
         {
             return Some(next);
         }
-        Self { unsettled: chosen.len(), ..self.clone() }.after_search(left_out, &series)
+        let is_far_off = |(&row, it): (&usize, Shifted)| {
+            !it.is_faulty() && it.exceeds(2.0 * limit * left_out.variance[row].sqrt())
+        };
+        let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), series.rows.len()));
+        let still_far_off = shifted.positions(is_far_off).collect();
+        Self { unsettled: chosen.len(), still_far_off, ..self.clone() }.after_search(left_out, &series)
     }
 
     /// The known faults that need another shift, and those that are no faults after all. These need the opposite of what they have.
@@ -196,7 +203,11 @@ impl Screening {
     fn flagged(&self, series: &Series) -> Vec<f64> {
         let mut lengths = vec![0.0; series.rows.len()];
         let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), lengths.len()));
-        shifted.filter(|it| it.1.is_faulty()).for_each(|(&row, it)| lengths[row] = it.longest as f64);
+        for (place, (&row, it)) in shifted.enumerate() {
+            if it.is_faulty() || self.still_far_off.binary_search(&place).is_ok() {
+                lengths[row] = it.longest as f64;
+            }
+        }
         lengths
     }
 

@@ -37,9 +37,13 @@ impl Shifted {
         }
     }
 
+    pub fn exceeds(&self, size: f64) -> bool {
+        self.total.abs() > size
+    }
+
     /// A stretch may take in sound rows, whose shift another fault gives back. Those are not faulty.
     pub fn is_faulty(&self) -> bool {
-        self.total.abs() > self.largest / 2.0
+        self.exceeds(self.largest / 2.0)
     }
 }
 
