@@ -45,7 +45,9 @@ In the second, one that had asked for one node was refused in the churn, which b
 | [A panic after SIGTERM](audits.md) | 25 stops by SIGTERM or SIGINT as a node checked an upload's parts; 13 cut the check short | No panic |
 | A gang of 15 where `test_domains.py` asked for 16 | 16 nodes at a load of 300: twenty calm gangs, and one while a node was paused for 2 s | All calm ones had 16. The last had 15 and no loss. Admission leaves out a node that fails a probe, as it should |
 | A refusal after eight restarts for cuts | Read; no run of the checker met it | It stands, as an explicit error. It takes a gang that cannot be repaired, and nine exclusions |
-| [Silences on hundreds of machines](separate-machines.md), a living node that counted as lost, and predictors that were chosen again | Not tried | Unknown |
+| [Silences on hundreds of machines](separate-machines.md) | 96 small nodes on five crowded cores: 90 calm seconds, and then the leader was killed | The leader stayed, and the slowest of 62 evaluations took 3.3 s. The first after its death took 24 s, which is not traced. `audit.fan_out` was not run |
+| Predictors that were chosen again | `fit_losses.py --seed 14476`, five minutes | No rule broke, but it met only seven faults |
+| A living node that counted as lost, at 800,000 sites and a load of 265 | Not tried under such a load | Unknown |
 
 ## Left open
 
