@@ -34,8 +34,10 @@ These later runs shared five cores, two at a time and with other work, at a load
 | `churn,churn`, with 80,000 stored sites | 3, 1 | 779796 | before the spares on disk | 6,848 | 24 of 24 |
 | 30 minutes of the long list | 3, 1 | 779796 | 68938c60 | 22,315 | **23 of 24** |
 | 30 minutes of all | 3, 2 | 177809 | 68938c60 | 23,685 | **21 of 24** |
+| the same | 3, 2 | 920167 | 9afecf36 | 27,990 | **23 of 24** |
+| the same | 12, 2 | 849117 | 9afecf36 | 28,799 | 24 of 24 |
 
-Both long runs kept `nodes_return`, lost nothing and gave no wrong answer. Each broke `work_goes_on` twice, always for the client whose log-likelihood is near zero and needs the dearest methods. In the first, such evaluations took up to 163 s for 3 or 4 s of processor time.
+All four long runs kept `nodes_return`, lost nothing and gave no wrong answer. **Each on three nodes broke `work_goes_on`** once or twice, always for the client whose log-likelihood is near zero and needs the dearest methods. In the first, such evaluations took up to 163 s for 3 or 4 s of processor time.
 In the second, one that had asked for one node was refused in the churn, which broke two more rules. [That is mended](bug-steady-replacement.md), but only a unit test shows it.
 
 ## Old sightings, tried again
@@ -46,7 +48,7 @@ In the second, one that had asked for one node was refused in the churn, which b
 | A gang of 15 where `test_domains.py` asked for 16 | 16 nodes at a load of 300: twenty calm gangs, and one while a node was paused for 2 s | All calm ones had 16. The last had 15 and no loss. Admission leaves out a node that fails a probe, as it should |
 | A refusal after eight restarts for cuts | Read; no run of the checker met it | It stands, as an explicit error. It takes a gang that cannot be repaired, and nine exclusions |
 | [Silences on hundreds of machines](separate-machines.md) | 96 small nodes on five crowded cores: 90 calm seconds, and then the leader was killed | The leader stayed, and the slowest of 62 evaluations took 3.3 s. The first after its death took 24 s, which is not traced. `audit.fan_out` was not run |
-| Predictors that were chosen again | `fit_losses.py --seed 14476`, five minutes | No rule broke, but it met only seven faults |
+| Predictors that were chosen again | `fit_losses.py --seed 14476`, five minutes | No rule broke, in only seven faults. Three fits of 34 chose again, each in an evaluation that lost a node and took three attempts. The script allows those; we did not trace them |
 | A living node that counted as lost, at 800,000 sites and a load of 265 | Not tried under such a load | Unknown |
 
 ## Left open
