@@ -439,6 +439,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A second recovery, from another survivor, erased last copies](bug-second-recovery-erases-files.md)
 - [A third log was never asked for unless its node was a seed](bug-third-log-never-asked.md)
 - [What the fixes for recoveries, disks, screenings and tables left](bug-left-by-later-fixes.md)
+- [A dying node was taken for a silent one](bug-dying-node-taken-for-silent.md)
 - [A receipt vouched for a lagging log once a local pair had grown](bug-receipt-of-a-grown-pair.md)
 - [A voter with a new address kept a stopped cluster down](bug-voter-moved-during-a-stop.md)
 - [A stranger at a voter's address kept a stopped cluster down](bug-stranger-at-a-voters-address.md)

@@ -326,3 +326,8 @@ Someone who wrote none of these changes judged them. "Now" is a build from short
 The whole suite at 82146b84, as root with Debian's packages, skipped six tests and no case of `tests/bugs`. Three need `--data`. Three Rust tests are ignored for their size:
 `on_a_thousand_cases`, `full_size` and `one_more_change_of_voters`. A case that cannot set itself up fails; only a missing program, right or memory skips it.
 One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
+
+## Not yet checked by anyone else
+
+`full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
+The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.

@@ -30,14 +30,20 @@ def outcome():
         nodes.found()
         nodes.restart(*range(3, COUNT))
         wait_until(lambda: (it := nodes.status()["can_lose"])["nodes"] == 2 and not it["voters_are_moving"], "voters")
-        voters = [node for node, name in nodes.ids().items() if name in nodes.status()["voters"]]
-        fit, asked = nodes.new_fit(nodes.upload(sites(100))), voters[-1]
-        for node in voters[:3]:
+
+        def voters():
+            names, now = nodes.ids(), nodes.status()["voters"]
+            return [node for node, name in names.items() if name in now]
+
+        fit, asked, filled = nodes.new_fit(nodes.upload(sites(100))), voters()[-1], []
+        for _ in range(3):
+            filled.append(node := next(it for it in patiently(voters, 30) if it not in (*filled, asked)))
             with contextlib.suppress(OSError), open(nodes.data(node) / "other", "ab", buffering=0) as file:
                 while file.write(bytes(1 << 20)):
                     pass
             for step in range(300):
-                if "reserve" in nodes.log(node).read_text():
+                # A node that has lost its seat writes nothing, and waiting for it would fill all the other disks.
+                if "reserve" in nodes.log(node).read_text() or node not in patiently(voters, 30):
                     break
                 patiently(lambda step=step: nodes.evaluate(fit, point(step), asked, predict=PLACES), 1)
             else:
@@ -49,8 +55,7 @@ def outcome():
             return str(answer)
 
         def seated():
-            names, now = nodes.ids(), nodes.status()["voters"]
-            return [node for node in voters[:3] if names.get(node) in now]
+            return [node for node in voters() if node in filled]
 
         with contextlib.suppress(TimeoutError):
             wait_until(lambda: not patiently(seated, 30), "the seats to move", 120)

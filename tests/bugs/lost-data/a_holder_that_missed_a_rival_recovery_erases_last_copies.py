@@ -47,7 +47,9 @@ def kept(are_alike):
         time.sleep(1)
         nodes.kill(2, 3, 4, 5)
         nodes.wipe(*{2, 3, 4, 5} - {holder})
-        assert (before := held("datasets"))
+        if not (before := held("datasets")):
+            # By the chance of its address it is in no team, so the scene is set again.
+            return kept(are_alike)
         assert (recover(1, 0) == last_entry) == are_alike
         nodes.restart(0, 1)
         fit = nodes.new_fit(nodes.upload(sites(50)))

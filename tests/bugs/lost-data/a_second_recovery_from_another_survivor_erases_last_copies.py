@@ -45,7 +45,9 @@ def kept(is_rival):
         if not is_rival:
             # It has taken the survivor's seat. Without its log it is a holder with no vote, as in the other case.
             (nodes.data(holder) / "ledger.redb").write_bytes(b"")
-        assert (before := held("datasets"))
+        if not (before := held("datasets")):
+            # By the chance of its address it is in no team, so the scene is set again.
+            return kept(is_rival)
         assert nodes.recover(survivor, 0).returncode == 0
         nodes.restart(survivor, 0, holder)
         wait_until(lambda: not held("datasets"), "the sweep")

@@ -66,7 +66,11 @@ impl Office {
         self.detector.lock().suspect(id, began);
         let mut witnesses = context.directory.borrow().voters.clone();
         witnesses.retain(|&voter| voter != context.address);
-        let (own, theirs) = tokio::join!(context.ping(address), reached_by(context, address, &witnesses));
+        let (mut own, theirs) = tokio::join!(context.ping(address), reached_by(context, address, &witnesses));
+        // A process that is just dying resets a connection, and only then refuses them.
+        if own == Err(transport::Error::Unreachable(ErrorKind::ConnectionReset)) {
+            own = context.ping(address).await;
+        }
         if own.is_ok() || theirs.contains(&true) {
             return self.detector.lock().acquit(id);
         }

@@ -19,7 +19,7 @@ pub enum Stage {
     #[default]
     Searching,
     /// It predicts the sound rows. These are the means and the variances of the others, each with the bound on its errors.
-    OnSoundRows([(Vec<f64>, f64); 2]),
+    OnSoundRows(Box<[(Vec<f64>, f64); 2]>),
     /// The sound rows cannot be taken alone, so the mended values must do.
     OnMendedRows,
 }
@@ -53,7 +53,13 @@ impl Screening {
         }
         let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
         let Self { faults, unsettled, still_far_off, .. } = self;
-        Some(Self { stage: Stage::OnSoundRows(kept), faults, unsettled, still_far_off, ..Self::default() })
+        Some(Self {
+            stage: Stage::OnSoundRows(kept.into()),
+            faults,
+            unsettled,
+            still_far_off,
+            ..Self::default()
+        })
     }
 
     /// Gives the last round's prediction all the rows, their flags and any warnings.
@@ -68,7 +74,7 @@ impl Screening {
         match &self.stage {
             Stage::Searching => {}
             Stage::OnSoundRows(kept) => {
-                for ((column, bound), (of_faults, their_bound)) in izip!(columns(left_out), kept) {
+                for ((column, bound), (of_faults, their_bound)) in izip!(columns(left_out), kept.iter()) {
                     let mut kinds = [column.iter(), of_faults.iter()];
                     let next = |&length: &f64| *kinds[usize::from(length > 0.0)].next().expect("each row has one");
                     (*column, *bound) = (flagged.iter().map(next).collect(), bound.max(*their_bound));
