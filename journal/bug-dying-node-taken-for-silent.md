@@ -4,6 +4,6 @@
 
 **Cause.** The leader's probe came as the process was ending, and was reset. Only a refused connection counts as a death, and the map ended before the eviction.
 
-**Fix.** A probe that is reset is made once more.
+**Fix.** A probe whose connection is reset or ended is made once more.
 
-**Test.** `test_a_node_lost_while_mapping_changes_nothing`, which meets that moment only by chance.
+**Test.** `a_process_that_dies_while_it_is_probed_is_found_dead_and_not_silent`, in `ledger`.

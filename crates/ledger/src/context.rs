@@ -1,6 +1,6 @@
 //! What the parts of one node's ledger share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use record::admission::Health;
 use record::state::Outcome;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
@@ -51,6 +51,21 @@ struct Greeting {
     refused: Option<Lineage>,
 }
 
+/// A node that has offered its log to the gate.
+pub struct Witness {
+    pub offered: Instant,
+    /// What it is to be asked when it next calls, and who waits for its testimony.
+    pub awaited: Option<(Summons, oneshot::Sender<Bytes>)>,
+}
+
+/// The gate's question, as it travels in the answer to a witness's own call.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summons {
+    /// It comes back with the testimony, and shows that this is later than the question.
+    pub nonce: u64,
+    pub fenced: BTreeSet<SocketAddr>,
+}
+
 /// What the rest of a node asks of it while it leads.
 pub trait Leading: Send + Sync {
     /// Nothing if the node has ceased to lead.
@@ -82,8 +97,8 @@ pub struct Context {
     pub held_up: Mutex<Option<crate::Error>>,
     /// The voters whose folders are said to have left their addresses: when that was said, and where each has gone.
     pub vacated: Mutex<BTreeMap<SocketAddr, (Instant, Option<SocketAddr>)>>,
-    /// The nodes that have lately offered their logs to the gate, and when.
-    pub witnesses: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// The nodes that have lately offered their logs to the gate.
+    pub witnesses: Mutex<BTreeMap<SocketAddr, Witness>>,
     /// Whether this node has had a vote since its start, or has seen that every voter is there.
     pub has_found_its_place: AtomicBool,
     /// Rung when Raft calls on a node that is not yet running it.

@@ -16,6 +16,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 use transport::Peer;
 
 use super::Office;
+use crate::context::Context;
 use crate::state::Command;
 use crate::survey::reached_by;
 
@@ -66,11 +67,8 @@ impl Office {
         self.detector.lock().suspect(id, began);
         let mut witnesses = context.directory.borrow().voters.clone();
         witnesses.retain(|&voter| voter != context.address);
-        let (mut own, theirs) = tokio::join!(context.ping(address), reached_by(context, address, &witnesses));
-        // A process that is just dying resets a connection, and only then refuses them.
-        if own == Err(transport::Error::Unreachable(ErrorKind::ConnectionReset)) {
-            own = context.ping(address).await;
-        }
+        let (own, theirs) =
+            tokio::join!(ping_past_a_death(context, address), reached_by(context, address, &witnesses));
         if own.is_ok() || theirs.contains(&true) {
             return self.detector.lock().acquit(id);
         }
@@ -94,6 +92,54 @@ impl Office {
         if let (Err(why), false) = (own, commands.is_empty()) {
             tracing::warn!(%peer, %why, "moving the work of a member that does not answer");
             join_all(commands.into_iter().map(|command| self.propose(command))).await;
+        }
+    }
+}
+
+/// A process that is just dying ends or resets a connection, and only then refuses them. So it is called once more.
+async fn ping_past_a_death(context: &Context, node: SocketAddr) -> Result<(), transport::Error> {
+    use ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+    use transport::Error::{Lost, Unreachable};
+    match context.ping(node).await {
+        Err(Lost | Unreachable(ConnectionReset | BrokenPipe | UnexpectedEof)) => context.ping(node).await,
+        outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::net::TcpListener;
+    use transport::{Endpoint, Secret};
+
+    use super::*;
+    use crate::disk::folder::Folder;
+    use crate::{Config, Profile};
+
+    #[tokio::test]
+    async fn a_process_that_dies_while_it_is_probed_is_found_dead_and_not_silent() {
+        let (anywhere, secret) =
+            (([127, 0, 0, 1], 0).into(), Secret::new("a secret for this test only").unwrap());
+        let endpoint = Endpoint::bind(anywhere, None, secret).await.unwrap();
+        let config = Config {
+            failure_timeout: Duration::from_secs(240),
+            ..Config::new(Vec::new(), Profile::default())
+        };
+        let context = Context::new(config, endpoint, &Folder::default());
+        // A socket that is closed with bytes unread is reset.
+        for awaits_bytes in [true, false] {
+            let port = TcpListener::bind(anywhere).await.unwrap();
+            let address = port.local_addr().unwrap();
+            let die = async move {
+                let (connection, _) = port.accept().await.unwrap();
+                drop(port);
+                if awaits_bytes {
+                    connection.peek(&mut [0]).await.unwrap();
+                }
+            };
+            let (found, ()) = tokio::join!(ping_past_a_death(&context, address), die);
+            assert_eq!(found, Err(transport::Error::Unreachable(ErrorKind::ConnectionRefused)));
         }
     }
 }

@@ -22,7 +22,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use self::gate::{Finding, Floor, Testimony, weigh};
-use crate::context::Context;
+use crate::context::{Context, Summons};
 use crate::disk::receipt::Receipt;
 use crate::disk::store::{Contents, Store};
 use crate::raft::{Entry, LogId, Vote};
@@ -44,8 +44,10 @@ pub enum Question {
     DiskOf(SocketAddr, BTreeSet<SocketAddr>),
     /// What follows this entry in its log?
     Tail(LogId),
-    /// Asks nothing, but says that the node at this address has a log and no leader.
+    /// Asks nothing, but says that the node at this address has a log that the gate may need.
     Witness(SocketAddr),
+    /// Asks nothing, but answers a [`Statement::Summons`].
+    Deposition { witness: SocketAddr, nonce: u64, testimony: bytes::Bytes },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +57,7 @@ pub enum Statement {
     Campaign(Option<Vote>),
     Reach(bool),
     Tail(Vec<Entry>),
+    Summons(Summons),
 }
 
 pub async fn ask(context: &Context, to: SocketAddr, question: &Question) -> Option<Statement> {
@@ -125,33 +128,44 @@ pub async fn answer(context: Arc<Context>, question: Question) -> Option<Stateme
             vacancy::note(&context, seat, moved_to);
             Statement::Heard
         }
-        Question::Witness(node) => {
-            witnesses::note(&context, node);
+        Question::Witness(node) => witnesses::note(&context, node),
+        Question::Deposition { witness, nonce, testimony } => {
+            witnesses::take(&context, witness, nonce, testimony);
             Statement::Heard
         }
         Question::Tail(last) => Statement::Tail(vacancy::tail(&store, last)),
         Question::DiskOf(seat, _) if vacancy::former_seat(&context, &store) != Some(seat) => return None,
         Question::Disk(unheard) | Question::DiskOf(_, unheard) => {
-            if !unheard.is_empty() {
-                fence::raise(&store, context.address, &unheard).await.ok()?;
-            }
-            let office = context.office.borrow().clone();
-            let confirmed = async { office?.is_followed().await.then_some(()) };
-            let leads = timeout(context.config.tick() * 2, confirmed).await.ok().flatten().is_some();
-            let lineage = store.contents().directory.lineage;
-            if lineage.is_some() && lineage != context.directory.borrow().lineage {
-                return None;
-            }
-            Statement::Disk(Testimony { leads, ..testify(&store) })
+            Statement::Disk(depose(&context, &store, &unheard).await?)
         }
     })
+}
+
+/// What this node tells another's gate, once it has fenced the voters that are `unheard` there.
+async fn depose(context: &Context, store: &Store, unheard: &BTreeSet<SocketAddr>) -> Option<Testimony> {
+    if !unheard.is_empty() {
+        fence::raise(store, context.address, unheard).await.ok()?;
+    }
+    let office = context.office.borrow().clone();
+    let confirmed = async { office?.is_followed().await.then_some(()) };
+    let leads = timeout(context.config.tick() * 2, confirmed).await.ok().flatten().is_some();
+    let lineage = store.contents().directory.lineage;
+    if lineage.is_some() && lineage != context.directory.borrow().lineage {
+        return None;
+    }
+    Some(Testimony { leads, ..testify(store) })
 }
 
 async fn hear(context: &Context, node: SocketAddr, fenced: &BTreeSet<SocketAddr>) -> Option<Testimony> {
     match context.call(node, Service::Surveys, &Question::Disk(fenced.clone()), context.config.beat()).await {
         Ok(Statement::Disk(disk)) => Some(disk),
         Ok(_) => None,
-        Err(error) => vacancy::testimony(context, node, &error, fenced).await,
+        Err(error) => match vacancy::testimony(context, node, &error, fenced).await {
+            None if matches!(error, transport::Error::TimedOut | transport::Error::Unreachable(_)) => {
+                witnesses::summon(context, node, fenced).await
+            }
+            known => known,
+        },
     }
 }
 
