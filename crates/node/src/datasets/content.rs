@@ -8,13 +8,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use ledger::Digest;
 use parking_lot::{Mutex, RwLock};
 
 use super::ailments::Ailments;
 use super::backing::{Backing, Short};
-use super::room::check_room;
+use super::room::{Dispensable, check_free_room, check_room, lend_room_to};
 use crate::memory::{Account, Reservation};
 
 /// The owner of the memory that files take for want of a disk.
@@ -42,6 +43,15 @@ struct Parts {
     seen: Mutex<Vec<[u8; 8]>>,
     /// Of the disk that `file` is on.
     ailments: Ailments,
+}
+
+impl Dispensable for RwLock<Parts> {
+    fn empty(&self) {
+        // The write that lacks room may be its own.
+        if let Some(mut parts) = self.try_write_for(Duration::from_secs(1)) {
+            *parts = Parts { ailments: parts.ailments.clone(), ..Parts::default() };
+        }
+    }
 }
 
 /// Content that is arriving.
@@ -99,8 +109,14 @@ impl Draft {
         self
     }
 
+    /// It may then lose all its bytes at any time, and start again from none.
+    pub fn dispensable(self) -> Self {
+        lend_room_to(Arc::<RwLock<Parts>>::downgrade(&self.content.0));
+        self
+    }
+
     pub fn has_room_for(&self, bytes: u64) -> bool {
-        super::room::check_room(&self.folder, bytes).is_ok()
+        check_free_room(&self.folder, bytes).is_ok()
     }
 
     pub fn content(&self) -> &Content {

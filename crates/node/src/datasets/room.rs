@@ -3,6 +3,9 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Weak;
+
+use parking_lot::Mutex;
 
 /// Datasets leave one part in this many of a disk free, so that the ledger can grow.
 const FREE_SHARE: u64 = 20;
@@ -11,8 +14,31 @@ const MOST_FREE: u64 = 8 << 20;
 /// The unit in which the system counts a file's blocks.
 const BLOCK: u64 = 512;
 
-/// Fails unless the disk of a `folder` can take so many `bytes` of a dataset.
+/// A file that only saves time.
+pub(super) trait Dispensable: Send + Sync {
+    fn empty(&self);
+}
+
+static DISPENSABLE: Mutex<Vec<Weak<dyn Dispensable>>> = Mutex::new(Vec::new());
+
+/// Has a `file` emptied whenever another needs its room.
+pub(super) fn lend_room_to(file: Weak<dyn Dispensable>) {
+    let mut all = DISPENSABLE.lock();
+    all.retain(|it| it.strong_count() > 0);
+    all.push(file);
+}
+
+/// Fails unless the disk of a `folder` can take so many `bytes` of a dataset, if need be in place of dispensable files.
 pub(super) fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
+    check_free_room(folder, bytes).or_else(|_| {
+        let files = Vec::from_iter(DISPENSABLE.lock().iter().filter_map(Weak::upgrade));
+        files.iter().for_each(|file| file.empty());
+        check_free_room(folder, bytes)
+    })
+}
+
+/// The same, but nothing gives way.
+pub(super) fn check_free_room(folder: &Path, bytes: u64) -> io::Result<()> {
     // Some file systems do not tell their size.
     let Some(disk) = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0) else { return Ok(()) };
     let ledger = folder.with_file_name(ledger::LEDGER_FILE).metadata().map_or(0, |it| it.blocks() * BLOCK);

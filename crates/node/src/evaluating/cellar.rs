@@ -16,10 +16,10 @@ pub struct Cellar {
 
 impl Cellar {
     pub fn new(file: Draft) -> Self {
-        Self { file, places: HashMap::new(), is_full: false }
+        Self { file: file.dispensable(), places: HashMap::new(), is_full: false }
     }
 
-    /// Returns whether the disk has taken them. Spares leave as much room as they take, for results and uploads.
+    /// Returns whether the disk has taken them. Spares leave as much room as they take, for the ledger and for other programs.
     pub fn put(&mut self, tile: Tile, bytes: &[u8]) -> bool {
         if !self.is_full && !self.places.contains_key(&tile) {
             self.places.insert(tile, (self.file.content().size(), bytes.len(), blake3::hash(bytes)));
@@ -29,7 +29,7 @@ impl Cellar {
         !self.is_full
     }
 
-    /// Nothing if the disk has changed them.
+    /// Nothing if the disk has changed them, or another file has needed their room.
     pub fn get(&self, tile: Tile) -> Option<Vec<u8>> {
         let &(offset, length, hash) = self.places.get(&tile)?;
         self.file.content().chunk(offset, length).ok().filter(|bytes| blake3::hash(bytes) == hash)
