@@ -123,11 +123,7 @@ impl Endpoint {
         request: Bytes,
         timeout: Duration,
     ) -> Result<Bytes, Error> {
-        let answer = self.with_link(Route::Calls { address, service }, |link| link.call(request))?;
-        match tokio::time::timeout(timeout, answer).await {
-            Ok(answer) => answer.unwrap_or(Err(Error::Lost)),
-            Err(_) => Err(Error::TimedOut),
-        }
+        self.exchange(address, service, request, timeout, 1).await
     }
 
     /// A [call](Self::call) with a long request or reply. Its `patience` starts again, a bounded number of times, while
@@ -139,9 +135,20 @@ impl Endpoint {
         request: Bytes,
         patience: Duration,
     ) -> Result<Bytes, Error> {
-        let route = Route::Calls { address, service };
-        let mut answer = self.with_link(route, |link| link.call(request))?;
-        for _ in 0..MOST_RENEWALS {
+        self.exchange(address, service, request, patience, MOST_RENEWALS).await
+    }
+
+    /// Waits for up to so many `spells` of `patience`, while bytes arrive in each.
+    async fn exchange(
+        &self,
+        address: SocketAddr,
+        service: u8,
+        request: Bytes,
+        patience: Duration,
+        spells: usize,
+    ) -> Result<Bytes, Error> {
+        let mut answer = self.with_link(Route::Calls { address, service }, |link| link.call(request))?;
+        for _ in 0..spells {
             let before = self.moved(address, service);
             match tokio::time::timeout(patience, &mut answer).await {
                 Ok(answer) => return answer.unwrap_or(Err(Error::Lost)),

@@ -41,34 +41,25 @@ pub struct Evaluating {
 impl Evaluating {
     /// Quick, since all the slow work has been done.
     pub fn new(prepared: Prepared, place: Place) -> Result<Self, Box<Verdict>> {
-        let Prepared {
-            evaluation,
-            graph,
-            is_traced,
-            may_borrow,
-            allowance,
-            stopwatch,
-            stop,
-            spares,
-            holdings,
-        } = prepared;
-        let meter = Arc::new(Meter::new(place.busy, place.me, is_traced));
+        let Prepared { evaluation, graph, .. } = prepared;
+        let meter = Arc::new(Meter::new(place.busy, place.me, prepared.is_traced));
         if graph.nodes() > 1 && place.receive_budget < evaluation.least_receive_bytes() {
             return Err(evaluation.short_of_room(place.receive_budget).into());
         }
-        let may_borrow = may_borrow && place.receive_budget >= LEAST_BUDGET_TO_BORROW;
+        let may_borrow = prepared.may_borrow && place.receive_budget >= LEAST_BUDGET_TO_BORROW;
         let counters = meter.clone();
-        let kernels = Kernels::new(graph.clone(), allowance, move || counters.take()).stopped_by(stop);
+        let kernels = Kernels::new(graph.clone(), prepared.allowance, move || counters.take())
+            .stopped_by(prepared.stop);
         Ok(Self {
             evaluation,
             graph,
             kernels,
             may_borrow,
             meter,
-            cellar: Cellar::new(*spares).into(),
-            stopwatch,
+            cellar: Cellar::new(*prepared.spares).into(),
+            stopwatch: prepared.stopwatch,
             shown: Mutex::default(),
-            _holdings: holdings,
+            _holdings: prepared.holdings,
         })
     }
 
