@@ -182,3 +182,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_leader_looks_at_every_file_only_after_a_part_that_leaves_a_copy_missing() {
+    let mut state = cluster(5, None, 100 * MIB);
+    let (upload, before) = (state.open_parts("ann", 4), state.copies_disturbed());
+    for number in [2, 0, 1] {
+        state.send_part("ann", (upload, number), number as u8).unwrap();
+    }
+    assert_eq!((state.missing_copies().count(), state.copies_disturbed()), (0, before));
+
+    let holders = state.files[&[0; 32]].holders.iter().copied().take(2).collect();
+    let file = Upload { hash: [3; 32], holders, era: state.expect_upload([3; 32]), ..Upload::default() };
+    let part = Part { upload, number: 3, header: Some([0; 32]), sketch: Vec::new() };
+    state.on_behalf_of("ann", Order::RecordPart(file, part)).unwrap();
+    assert!(state.missing_copies().count() == 1 && state.copies_disturbed() > before);
+}

@@ -10,12 +10,15 @@ use itertools::Itertools;
 
 use super::State;
 use super::datasets::File;
+use super::parts::Whole;
 use super::stalls::Suspects;
 use crate::placement::{Candidate, Ring, STRIPES, stripe, team_size, zones_required};
 use crate::record::*;
 
 /// Members offered to an upload, so that some that fail can be passed over.
 const OFFERED: usize = 8;
+/// Files among which one with no living holder looks for a team to join. There may be thousands like it.
+const LOOKED_AT_IN_A_REPAIR: usize = 64;
 
 /// A copy that a file lacks.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -74,9 +77,29 @@ impl State {
 
     /// Most uploads reach their whole team, and then the leader need not look at every file again.
     pub(super) fn lacks_a_copy(&self, hash: Digest) -> bool {
-        let mut rings = Rings::of(self);
-        !self.files[&hash].within.is_empty()
-            || !self.copies_missing_from(&[Some(hash)], &mut rings).is_empty()
+        let (within, mut rings) = (&self.files[&hash].within, Rings::of(self));
+        let parts = match within.iter().at_most_one() {
+            Ok(None) => vec![Some(hash)],
+            Ok(Some(Whole::Upload(id))) if let Some(upload) = self.unfinished.get(id) => {
+                self.concerned_with(hash, &upload.parts)
+            }
+            _ => return true,
+        };
+        !self.copies_missing_from(&parts, &mut rings).is_empty()
+    }
+
+    /// Of an upload's `parts`, only one and those that it follows or that follow it. The first part of a stripe that has a
+    /// copy chooses the team of all.
+    fn concerned_with(&self, hash: Digest, parts: &[Option<Digest>]) -> Vec<Option<Digest>> {
+        let mut firsts = [None; STRIPES];
+        let mut is_concerned = |nth: usize, part: Digest| {
+            let first = &mut firsts[stripe(nth)];
+            if first.is_none() && !self.incumbents(&self.files[&part]).is_empty() {
+                *first = Some(part);
+            }
+            part == hash || [Some(part), Some(hash)].contains(first)
+        };
+        parts.iter().enumerate().map(|(nth, part)| part.filter(|&part| is_concerned(nth, part))).collect()
     }
 
     /// Of the files that make up one dataset, or that have arrived of one.
@@ -90,7 +113,7 @@ impl State {
             }
             let (present, ring) = (self.incumbents(file), rings.around(file, size));
             let team = match [&of_stripe[..], &present].concat() {
-                none if none.is_empty() => self.team_for(hash, ring),
+                none if none.is_empty() => self.team_for(hash, ring, LOOKED_AT_IN_A_REPAIR),
                 incumbents => ring.place(None, &incumbents),
             };
             let zones = |nodes: &[SocketAddr]| self.at(nodes).map(Member::zone).unique().count();
@@ -133,7 +156,7 @@ impl State {
         let ring = self.ring_without(&BTreeSet::new(), size);
         let team = match file.map(|file| self.incumbents(file)).filter(|present| !present.is_empty()) {
             Some(present) => ring.place(None, &present),
-            None => self.team_for(seed, &ring),
+            None => self.team_for(seed, &ring, usize::MAX),
         };
         let line = ring.with_substitutes(&team, OFFERED);
         let substitutes = self.at(&line).chain(self.members()).unique_by(|it| it.peer).take(OFFERED);
@@ -143,7 +166,7 @@ impl State {
 
     /// The team of a file that has no copy. Its hash picks one member, and it joins a team which that member is in
     /// already. The fewer teams there are, the less likely it is that a few losses at random take a whole one.
-    fn team_for(&self, hash: Digest, ring: &Ring) -> Vec<SocketAddr> {
+    fn team_for(&self, hash: Digest, ring: &Ring, most_files: usize) -> Vec<SocketAddr> {
         let Some(first) = self.ranked_for(hash).next() else { return Vec::new() };
         // Going on from the hash shares the files out between the member's teams.
         let files = self.files.range(hash..).chain(self.files.range(..hash)).map(|(_, file)| file);
@@ -152,7 +175,8 @@ impl State {
             Some(ring.place(None, &present))
                 .filter(|team| team.first() == present.first() && team.iter().all(|it| present.contains(it)))
         };
-        let joined = files.filter(|file| file.holders.contains(&first.disk)).find_map(sound_team);
+        let joined =
+            files.take(most_files).filter(|file| file.holders.contains(&first.disk)).find_map(sound_team);
         joined.unwrap_or_else(|| ring.place(None, &[first.peer.address]))
     }
 
