@@ -1,12 +1,13 @@
 //! The runs that a node has a part in, and which of them a free worker should serve.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ptg::Stint;
 use transport::Peer;
 
 use crate::duty::Duty;
+use crate::parts::parts;
 use crate::program::Program;
 use crate::run::{Run, RunStatus};
 use crate::wire::{Batch, Message, Note};
@@ -16,6 +17,8 @@ const MOST_EARLY_NOTES: usize = 100_000;
 const EARLY_TICKS: u64 = 20;
 /// A run that has had to wait may make up for it by this many seconds of a worker, and no more.
 const MOST_CREDIT: f64 = 0.25;
+/// What other nodes wait for goes out of turn, until its run is this many seconds ahead of the rest.
+const MOST_DEBT: f64 = 2.0;
 
 /// What a worker is to do.
 pub(crate) enum Work<P: Program> {
@@ -37,8 +40,10 @@ struct Entry<P: Program> {
     duty: Arc<Duty<P>>,
     me: usize,
     stage: Stage<P>,
-    /// Worker time received, weighted so that each owner gets an equal share, and each of their jobs of that.
+    /// Worker time received, over the run's `part`.
     served: f64,
+    /// Of its owner's share.
+    part: f64,
 }
 
 impl<P: Program> Entry<P> {
@@ -47,13 +52,13 @@ impl<P: Program> Entry<P> {
     }
 
     /// Smaller is more pressing; nothing if there is nothing to do.
-    fn claim(&self) -> Option<(bool, f64)> {
+    fn claim(&self, clock: f64) -> Option<(bool, f64)> {
         match &self.stage {
             Stage::Waiting => Some((false, f64::MIN)),
             Stage::Preparing => None,
             Stage::Running(run) => {
                 let others_wait = run.engine.next_priority()? < ptg::ROUTINE && self.duty.gang.len() > 1;
-                Some((!others_wait, self.served))
+                Some((!others_wait || self.served > clock + MOST_DEBT, self.served))
             }
         }
     }
@@ -97,14 +102,14 @@ impl<P: Program> Board<P> {
             let Some(me) = place.filter(|&me| duty.handovers.iter().all(|it| it.from != me)) else {
                 continue;
             };
-            let (mut stage, served) = match before.remove(&duty.run) {
-                Some(entry) => (entry.stage, entry.served),
-                None => (Stage::Waiting, self.clock),
+            let (mut stage, served, part) = match before.remove(&duty.run) {
+                Some(entry) => (entry.stage, entry.served, entry.part),
+                None => (Stage::Waiting, self.clock, 1.0),
             };
             if let Stage::Running(run) = &mut stage {
                 run.catch_up(&duty);
             }
-            let entry = Entry { duty: Arc::new(duty), me, stage, served };
+            let entry = Entry { duty: Arc::new(duty), me, stage, served, part };
             self.entries.insert(entry.duty.run, entry);
         }
         for entry in before.into_values() {
@@ -112,6 +117,7 @@ impl<P: Program> Board<P> {
                 self.discarded.push(run);
             }
         }
+        self.share_workers();
         self.share_receive_budget();
     }
 
@@ -141,7 +147,7 @@ impl<P: Program> Board<P> {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.discarded.is_empty() || self.entries.values().any(|entry| entry.claim().is_some())
+        !self.discarded.is_empty() || self.entries.values().any(|entry| entry.claim(self.clock).is_some())
     }
 
     /// What other nodes wait for goes first; otherwise the job that has had least.
@@ -149,7 +155,8 @@ impl<P: Program> Board<P> {
         if let Some(run) = self.discarded.pop() {
             return Some(Work::Discard(run));
         }
-        let claims = self.entries.iter_mut().filter_map(|(&id, entry)| Some((entry.claim()?, id, entry)));
+        let claims =
+            self.entries.iter_mut().filter_map(|(&id, entry)| Some((entry.claim(self.clock)?, id, entry)));
         let ((is_routine, _), id, entry) =
             claims.min_by(|a, b| a.0.partial_cmp(&b.0).expect("times are numbers"))?;
         entry.served = entry.served.max(self.clock - MOST_CREDIT);
@@ -165,13 +172,19 @@ impl<P: Program> Board<P> {
         }
     }
 
-    /// Charges worker time to a run's job.
+    /// Charges worker time to a run.
     pub fn charge(&mut self, id: u64, seconds: f64) {
-        let Some(&Duty { job, owner, .. }) = self.entries.get(&id).map(|entry| &*entry.duty) else { return };
-        let jobs =
-            self.entries.values().filter(|entry| entry.duty.owner == owner).map(|entry| entry.duty.job);
-        let weight = jobs.clone().filter(|&other| other == job).count() * BTreeSet::from_iter(jobs).len();
-        self.entries.entry(id).and_modify(|entry| entry.served += seconds * weight as f64);
+        self.entries.entry(id).and_modify(|entry| entry.served += seconds / entry.part);
+    }
+
+    /// Gives each run its part. What it owes is then paid off at the new rate.
+    fn share_workers(&mut self) {
+        let parts =
+            parts(&Vec::from_iter(self.entries.values().map(|entry| (entry.duty.owner, entry.duty.job))));
+        for (entry, part) in self.entries.values_mut().zip(parts) {
+            entry.served += (entry.served - self.clock).max(0.0) * (entry.part / part - 1.0);
+            entry.part = part;
+        }
     }
 
     pub fn take_outgoing(&mut self) -> Vec<Batch<P>> {

@@ -21,6 +21,7 @@ mod busy;
 mod clerk;
 mod duty;
 mod inbox;
+mod parts;
 mod program;
 mod run;
 mod shared;

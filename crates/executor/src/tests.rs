@@ -11,8 +11,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{sleep, timeout};
-use transport::{Endpoint, Secret};
+use transport::{Endpoint, Peer, Secret};
 
+use crate::board::{Board, Work};
+use crate::run::Run;
 use crate::{Config, Duty, Event, Executor, Malformed, Program};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -30,6 +32,8 @@ enum Quirk {
     Senseless,
     /// The first tile is never made.
     Forgotten,
+    /// Its tiles are on the critical path.
+    Urgent,
 }
 
 #[derive(Default)]
@@ -74,7 +78,7 @@ impl Graph for Pair {
     fn home(&self, node: usize) -> Home { Home { node, strand: 0 } }
     fn rank(&self, tile: usize) -> u64 { tile as u64 }
     fn last_reader(&self, _: usize) -> u64 { 1 }
-    fn priority(&self, _: usize, _: u32) -> u64 { ROUTINE }
+    fn priority(&self, _: usize, _: u32) -> u64 { if self.0.quirk == Quirk::Urgent { 0 } else { ROUTINE } }
     fn steps(&self, _: usize) -> u32 { 1 }
     fn inputs(&self, tile: usize, _: u32) -> Inputs<Self> { (0..tile).collect() }
     fn plan(&self, tile: usize, _: u32, _: &[&Vec<u8>]) -> Plan<Self> {
@@ -286,4 +290,33 @@ async fn on_a_slow_link_a_tile_is_not_sent_again_and_its_sender_is_not_still() {
     assert!(still_for < Duration::from_secs(3) || !gang.nodes[1].1.is_empty(), "still for {still_for:?}");
     assert_eq!(gang.output().await, Ok(()));
     assert!(gang.scene.sent.load(SeqCst) <= 2);
+}
+
+/// The run that a worker takes next. Each is a job of its own, with an owner, a quirk and the seconds that it has had.
+fn served_next(runs: &[(u64, Quirk, f64)]) -> u64 {
+    let gang = Vec::from_iter((0..2).map(|id| Peer { id, address: ([127, 0, 0, 1], 0).into() }));
+    let duty = |(run, &(owner, ..)): (u64, &(u64, Quirk, f64))| {
+        let prepare = Arc::new(|_| unreachable!("the test starts the runs"));
+        Duty { run, owner, job: run, gang: gang.clone(), handovers: Vec::new(), prepare }
+    };
+    let mut board = Board::new(0);
+    board.reconcile((0..).zip(runs).map(duty).collect(), gang[0]);
+    for (run, &(_, quirk, seconds)) in (0..).zip(runs) {
+        board.start(run, Box::new(Run::new(Pair(Arc::new(Scene { quirk, ..Scene::default() })), 0, 1)));
+        board.charge(run, seconds);
+    }
+    let Some(Work::Compute(run, ..)) = board.take_work() else { panic!("there is no work") };
+    run
+}
+
+#[test]
+fn a_critical_path_goes_first_but_does_not_take_another_owners_share() {
+    let after = |seconds| served_next(&[(0, Quirk::Urgent, seconds), (1, Quirk::None, 0.0)]);
+    assert_eq!([after(0.5), after(10.0)], [0, 1]);
+}
+
+#[test]
+fn an_older_run_has_more_of_its_owners_share_and_none_of_anothers() {
+    let beside = |owner| served_next(&[(0, Quirk::None, 1.2), (owner, Quirk::None, 1.0)]);
+    assert_eq!([beside(0), beside(1)], [0, 1]);
 }

@@ -1,0 +1,1 @@
+# Among many fits, a few seconds of work outlasted a whole fault
