@@ -60,8 +60,8 @@ pub trait Graph: Sized + 'static {
         false
     }
 
-    /// The same, if the readers only have their homes on the same node. That node frees the data. Its heirs keep it, as
-    /// they may read each other's.
+    /// The same, if the readers only have their homes on the same node. That node frees the data, and so does a sole heir.
+    /// Several keep it, as they may read each other's.
     fn is_local(&self, _tile: Self::Tile) -> bool {
         false
     }

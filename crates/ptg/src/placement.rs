@@ -107,6 +107,15 @@ impl Ownership {
         self.owners(home).last().unwrap_or(home.node)
     }
 
+    /// The member that has all of a node's tiles, if those have never been divided.
+    pub(crate) fn sole_owner(&self, node: Node) -> Option<Node> {
+        match self.heirs[node][..] {
+            [] => Some(node),
+            [heir] => self.sole_owner(heir),
+            _ => None,
+        }
+    }
+
     /// The node, and all from which it may have inherited tiles, directly or through others.
     pub(crate) fn with_predecessors(&self, node: Node) -> BTreeSet<Node> {
         let (mut found, mut unvisited) = (BTreeSet::from([node]), vec![node]);

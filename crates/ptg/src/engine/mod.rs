@@ -17,6 +17,8 @@ mod loans;
 mod planning;
 mod spares;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -425,8 +427,8 @@ impl<K: Kernel> Engine<K> {
 
     /// Stores one of this node's own tiles, and tells those who wait for it.
     fn publish(&mut self, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
-        if self.is_read_only_here(tile) && !self.save_for_heirs(tile, &summary, data.as_ref()) {
-            self.store.free_after(tile, self.graph.last_reader(tile));
+        if self.is_read_only_here(tile) {
+            self.free_early(tile, &summary, data.clone());
         }
         let until = self.graph.news_waits_until(tile);
         for (watcher, awaits) in self.store.finish(tile, data.clone()) {
@@ -441,7 +443,9 @@ impl<K: Kernel> Engine<K> {
     }
 
     fn is_read_only_here(&self, tile: Tile<K>) -> bool {
-        self.graph.is_private(tile) || self.graph.is_local(tile) && self.graph.home(tile).node == self.me
+        self.graph.is_private(tile)
+            || self.graph.is_local(tile)
+                && self.ownership.sole_owner(self.graph.home(tile).node) == Some(self.me)
     }
 
     /// Sends the news that need wait no longer.

@@ -1,7 +1,7 @@
 //! Second copies of finished tiles, for a run that outlasts its nodes.
 //!
 //! An heir usually makes a lost node's tiles again. If nodes are lost faster than that can be done, the run never ends. So
-//! once it has lost half as many as it began with, each member keeps a *spare* of the [portable](Graph::is_portable) tiles
+//! once it has lost half as many as it began with, rounded down, each member keeps a *spare* of the [portable](Graph::is_portable) tiles
 //! of the member before it. An heir fetches those, and makes only the rest.
 //!
 //! A tile has the same bits wherever it is made, so a spare is never out of date. And any tile can still be made again, so
@@ -46,6 +46,8 @@ pub(super) struct Spares<K: Kernel> {
     held: FxHashMap<Tile<K>, Spare<K>>,
     /// Those whose data is in the cellar. They include this node's own tiles that it frees early.
     stowed: FxHashMap<Tile<K>, Summary<K>>,
+    /// This node's own tiles that it would free early, and keeps in memory for as long as that is ample.
+    reprieved: Vec<Tile<K>>,
     cellar: Option<Box<dyn Cellar<Tile<K>, K::Data>>>,
     has_room_in_cellar: bool,
     /// The tiles to fetch, by rank, each with a node that has it.
@@ -64,6 +66,7 @@ impl<K: Kernel> Default for Spares<K> {
         Self {
             held,
             stowed,
+            reprieved: Vec::new(),
             cellar,
             has_room_in_cellar,
             wanted,
@@ -122,7 +125,7 @@ impl<K: Kernel> Spares<K> {
 impl<K: Kernel> Engine<K> {
     /// Whether the run has lost so many nodes that its members keep spares of each other's tiles.
     pub fn keeps_spares(&self) -> bool {
-        2 * self.ownership.version() >= self.graph.nodes()
+        self.ownership.version() >= (self.graph.nodes() / 2).max(1)
     }
 
     /// Says how much memory is left for those.
@@ -130,6 +133,10 @@ impl<K: Kernel> Engine<K> {
         if std::mem::replace(&mut self.spares.room, room) != room && room != Room::Ample {
             for (tile, spare) in std::mem::take(&mut self.spares.held) {
                 self.spares.keep(tile, spare);
+            }
+            for tile in std::mem::take(&mut self.spares.reprieved) {
+                let summary = self.catalog.get(tile).expect("a node never forgets its own tiles").clone();
+                self.free_early(tile, &summary, self.store.get(&(tile, Form::Whole)).cloned());
             }
             self.advance();
         }
@@ -140,17 +147,15 @@ impl<K: Kernel> Engine<K> {
         (self.spares.cellar, self.spares.has_room_in_cellar) = (Some(cellar), true);
     }
 
-    /// Keeps one of this node's tiles beyond its last reader, if an heir could use it. Returns whether it must stay in memory.
-    pub(super) fn save_for_heirs(
-        &mut self,
-        tile: Tile<K>,
-        summary: &Summary<K>,
-        data: Option<&K::Data>,
-    ) -> bool {
-        self.keeps_spares()
-            && self.graph.is_portable(tile)
-            && !self.spares.stow(tile, &(summary.clone(), data.cloned()))
-            && self.spares.room == Room::Ample
+    /// Has one of this node's tiles freed after its last reader. If an heir could use it, it is kept wherever there is room.
+    pub(super) fn free_early(&mut self, tile: Tile<K>, summary: &Summary<K>, data: Option<K::Data>) {
+        if self.keeps_spares() && self.graph.is_portable(tile) {
+            if self.spares.room == Room::Ample {
+                return self.spares.reprieved.push(tile);
+            }
+            self.spares.stow(tile, &(summary.clone(), data));
+        }
+        self.store.free_after(tile, self.graph.last_reader(tile));
     }
 
     /// Whether one of this node's tiles has a spare here, or may soon have.

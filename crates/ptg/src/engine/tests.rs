@@ -1,0 +1,74 @@
+//! What an heir keeps in memory. All else is tested on the likelihood's graphs, in the simulator.
+
+use std::sync::Arc;
+
+use crate::*;
+
+/// Of three nodes, the first has both tiles. Tile 0 is local, and tile 1 reads it. Its data is this count.
+#[derive(Clone, Default)]
+struct Local(Arc<()>);
+
+#[rustfmt::skip]
+impl Graph for Local {
+    type Tile = usize;
+    type Summary = ();
+    type Format = ();
+    type Task = ();
+    fn nodes(&self) -> usize { 3 }
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = usize> + Send> { Box::new((0..2).filter(move |_| node == 0)) }
+    fn home(&self, strand: usize) -> Home { Home { node: 0, strand } }
+    fn rank(&self, tile: usize) -> u64 { tile as u64 }
+    fn last_reader(&self, _: usize) -> u64 { 1 }
+    fn is_local(&self, tile: usize) -> bool { tile == 0 }
+    fn is_portable(&self, _: usize) -> bool { true }
+    fn priority(&self, _: usize, _: u32) -> u64 { ROUTINE }
+    fn steps(&self, _: usize) -> u32 { 1 }
+    fn inputs(&self, tile: usize, _: u32) -> Inputs<Self> { (0..tile).collect() }
+    fn plan(&self, tile: usize, _: u32, _: &[&()]) -> Plan<Self> {
+        Plan::Run((), (0..tile).map(|input| (input, Form::Whole)).collect())
+    }
+    fn room(&self, _: &Read<Self>, (): &()) -> u64 { 0 }
+}
+
+impl Kernel for Local {
+    type Graph = Self;
+    type State = ();
+    type Data = Arc<()>;
+
+    fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
+        Outcome::Finished((), (stint.tile == 0).then(|| self.0.clone()))
+    }
+}
+
+/// Whether node 1, as the first of these `heirs`, holds the local tile while memory is ample, and once it is short.
+fn is_held_among(heirs: Vec<Node>) -> [bool; 2] {
+    let limits = Limits {
+        receive_bytes: 0,
+        pull_bytes: 0,
+        open_tiles: 2,
+        stint_length: 1,
+        fan_out: 1,
+        borrowing_reach: 0,
+    };
+    let local = Arc::new(Local::default());
+    let mut engine = Engine::<Local>::new(local.clone(), 1, limits);
+    engine.hand_over(&Handover { from: 0, heirs });
+    engine.hear(2, Note::Listed(1, Vec::new()));
+    while let Some(stint) = engine.take_stint() {
+        engine.complete(stint.tile, local.run(stint));
+    }
+    [Room::Ample, Room::Tight].map(|room| {
+        engine.set_room_for_spares(room);
+        Arc::strong_count(&local.0) > 1
+    })
+}
+
+#[test]
+fn an_heir_that_grows_short_of_memory_frees_what_it_kept_only_for_its_own_heirs() {
+    assert_eq!(is_held_among(vec![1]), [true, false]);
+}
+
+#[test]
+fn it_keeps_what_another_heir_may_read() {
+    assert_eq!(is_held_among(vec![1, 2]), [true, true]);
+}
