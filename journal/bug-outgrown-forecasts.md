@@ -27,6 +27,5 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 - Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
   For a model in time we looked at what is lacking, and wrote no code. The stored form has no column of times, no extent in time (`Extent::of_unseen`), and no merging by time. The others need algorithms that work by pieces.
   The case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
-- A run keeps its memory for as long as it takes, unless there is a quota of seconds. We weighed recalling it after a grace that doubles, as a search is, and wrote no code.
-  A run that fills its nodes has nowhere to save its tiles, so each recall would throw all its work away. The case is `tests/bugs/memory/a_long_run_keeps_anothers_evaluation_from_memory.py`.
+- A run gives its memory up to another analyst [only in its first half](bug-long-run-keeps-its-memory.md).
 - Small writes to the ledger have no share.

@@ -234,6 +234,12 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 ### Hangs and losses
 
 - [Under steady replacement of nodes an evaluation never ended](bug-steady-replacement.md)
+- [Among many fits, a few seconds of work outlasted a whole fault](bug-work-crawls-among-many-fits.md)
+- [Spares on disk kept uploads and their own map from being saved](bug-spares-keep-their-room.md)
+- [A long run kept another analyst's short evaluation from its memory](bug-long-run-keeps-its-memory.md)
+- [A restart beside a voter with a closed port stopped the cluster](bug-restart-beside-a-closed-port.md)
+- [An evaluation was refused after eight cuts, though one node could hold it](bug-eight-cuts.md)
+- [The leader looked at every file for each part that it recorded](bug-parts-disturb-every-file.md)
 - [A node that got no full packets hung its evaluations](bug-wrong-mtu.md)
 - [A file could not be saved from a node that its holders could not call](bug-copies-without-a-way.md)
 - [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)

@@ -331,3 +331,5 @@ One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 
 `full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
 The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
+
+`a_long_run_keeps_anothers_evaluation_from_memory` wanted the long evaluation to be `running` when the short one ended. One that has given way is `queued` for a moment more. Either now passes, and it must also be saved in the end.

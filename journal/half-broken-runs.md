@@ -51,7 +51,9 @@ In the second, one that had asked for one node was refused in the churn, which b
 | Predictors that were chosen again | `fit_losses.py --seed 14476`, five minutes | No rule broke, in only seven faults. Three fits of 34 chose again, each in an evaluation that lost a node and took three attempts. The script allows those; we did not trace them |
 | A living node that counted as lost, at 800,000 sites and a load of 265 | Not tried under such a load | Unknown |
 
-## Left open
+## Since then
 
-- If another of three voters restarts before a leader with a closed port has lost its vote, the cluster waits until that port opens. Two of its three voters are then faulty at once.
-- The leader still looks at every file for each part that it records.
+- The slow evaluations are [traced](bug-work-crawls-among-many-fits.md).
+- The second fault of seed 14476 restarts all nodes at once, which loses every copy of the predictors. So the fits then under way had to choose again, as [the promises](../docs/promises.md) say.
+  The [first sighting](audits.md), after one wiped node, is still unexplained.
+- [A restart beside a closed port](bug-restart-beside-a-closed-port.md), [eight cuts](bug-eight-cuts.md) and [the leader's look at every file](bug-parts-disturb-every-file.md) are mended.

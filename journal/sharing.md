@@ -50,4 +50,4 @@ upgrade, which `tests/test_upgrade.py` caught. So the derivation stays, and a to
 - Several tokens with different names can fill a resource together.
 - The rate of small writes to the ledger has no share. Only the share of connections bounds it.
 - A deleted dataset leaves a small entry in the record for good, so uploading and deleting in a loop grows the record slowly.
-- A run keeps its memory until it ends, whoever waits for it.
+- A run that is [past half its forecast](bug-long-run-keeps-its-memory.md) keeps its memory until it ends, whoever waits for it.

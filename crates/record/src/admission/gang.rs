@@ -1,7 +1,7 @@
 //! Choosing the nodes of one gang.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
@@ -18,6 +18,11 @@ const THREADS_PER_RUN: usize = 8;
 const DISTANCE_PENALTY: f64 = 4.0;
 /// A run is quick if it is expected to end within this many milliseconds.
 const QUICK: u64 = 10_000;
+/// A long run gives way only if that gains this many times the length of the evaluation that waits.
+const LEAST_GAIN: u64 = 4;
+
+/// A gang's members, the bytes that it has on each, and their shares of the work.
+type Gang = (Vec<MemberId>, u64, Vec<u16>);
 
 /// Bytes on each node of a gang. They leave room for the tiles of one lost member, or in the narrowest gangs
 /// for some of them: a repair that runs out of memory starts over.
@@ -26,6 +31,11 @@ pub fn footprint(demand: &Demand, width: usize) -> u64 {
     let inherited = if width > 1 { part / (width as u64 - 1).max(4) } else { 0 };
     let spared = if width == 1 { demand.spared_alone } else { 0 };
     part.saturating_add(inherited).saturating_add(demand.bytes_per_node).saturating_sub(spared)
+}
+
+/// With fewer nodes than these to choose from, an evaluation waits.
+fn fewest_open(job: &Job, widths: &RangeInclusive<usize>) -> usize {
+    if job.forced.is_some() { *widths.end() } else { widths.end().div_ceil(2).max(*widths.start()) }
 }
 
 /// Which nodes an evaluation may start on.
@@ -52,6 +62,8 @@ pub struct Cluster<'a> {
     shunned: BTreeSet<usize>,
     /// Runs to recall. Their memory is counted on only once they have gone.
     pub giving_way: BTreeSet<RunId>,
+    /// Runs to recall before the latest gang starts, since it has their memory.
+    pub displaced: Vec<RunId>,
 }
 
 /// Memory kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
@@ -88,6 +100,7 @@ impl<'a> Cluster<'a> {
             reserved: None,
             shunned: BTreeSet::new(),
             giving_way: BTreeSet::new(),
+            displaced: Vec::new(),
         }
     }
 
@@ -135,22 +148,65 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    /// Takes the fastest gang with one of these `widths`. Returns its members, the bytes that it has on each, and their
-    /// shares of the work.
+    /// Takes a gang for a short evaluation that other analysts' [long runs](Node::yielding) alone keep out. Those that no
+    /// longer fit are [displaced](Self::displaced).
+    pub fn take_from_long_runs(
+        &mut self,
+        job: &Job,
+        queue: &Queue,
+        widths: RangeInclusive<usize>,
+    ) -> Option<Gang> {
+        let least_gain = (job.demand.work / *widths.end() as u64).saturating_mul(LEAST_GAIN);
+        let (bytes, mut long, mut open) =
+            (footprint(&job.demand, *widths.end()), BTreeMap::<_, Vec<_>>::new(), 0);
+        for (i, node) in self.nodes.iter().enumerate() {
+            let mut left = node.memory;
+            for &(run, gain) in node.yielding.iter().filter(|(_, gain)| *gain > least_gain) {
+                if let Some(&tenant) = node.runs.iter().find(|it| it.run == run && it.owner != queue.owner) {
+                    long.entry((gain, run)).or_default().push((i, tenant));
+                    left = left.saturating_sub(tenant.memory);
+                }
+            }
+            open += usize::from(bytes <= left.max(node.small_lane) && !self.shunned.contains(&i));
+        }
+        if long.is_empty() || open >= fewest_open(job, &widths) {
+            return None;
+        }
+        for &(i, tenant) in long.values().flatten() {
+            self.nodes[i].runs.retain(|it| it.run != tenant.run);
+        }
+        let taken = self.take_gang(job, queue, widths, Access::Anywhere);
+        for ((_, run), places) in long {
+            let lacks_room = |&(i, tenant): &(usize, Tenant)| {
+                let node = &self.nodes[i];
+                taken.as_ref().is_some_and(|(gang, ..)| gang.contains(&node.peer.id))
+                    && (node.used_after(0) + tenant.memory > node.memory
+                        || node.runs.len() >= MOST_RUNS_PER_NODE)
+            };
+            if places.iter().any(lacks_room) {
+                self.displaced.push(run);
+            } else {
+                places.into_iter().for_each(|(i, tenant)| self.nodes[i].runs.push(tenant));
+            }
+        }
+        taken
+    }
+
+    /// Takes the fastest gang with one of these `widths`.
     pub fn take_gang(
         &mut self,
         job: &Job,
         queue: &Queue,
         widths: RangeInclusive<usize>,
         access: Access,
-    ) -> Option<(Vec<MemberId>, u64, Vec<u16>)> {
-        let (narrowest, width) = widths.into_inner();
+    ) -> Option<Gang> {
+        let (narrowest, width) = (*widths.start(), *widths.end());
         let is_quick = job.demand.work > 0 && job.demand.work / width as u64 <= QUICK;
         let room_on = |i: usize| self.room(i, queue, is_quick);
         let has_room = |i: usize| !self.shunned.contains(&i) && room_on(i) >= footprint(&job.demand, width);
         let open = (0..self.nodes.len()).filter(|&i| self.has_slot(i, queue, access) && has_room(i));
         let open = Vec::from_iter(open);
-        if open.len() < if job.forced.is_some() { width } else { width.div_ceil(2).max(narrowest) } {
+        if open.len() < fewest_open(job, &widths) {
             return None;
         }
         let mut gang = self.best_connected(open, queue, width, footprint(&job.demand, width));

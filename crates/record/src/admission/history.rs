@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::decision::{Decision, Place};
+use super::turns::Turns;
 use super::{Damaged, Node, Queue, Running, Want};
 use crate::record::{DatasetId, FitId, MemberId, RunId};
 
@@ -32,6 +33,7 @@ pub struct History {
     fits: BTreeMap<FitId, Seen>,
     warm: HashMap<MemberId, Warmth>,
     preparations: BTreeMap<Place, Preparation>,
+    turns: Turns,
     /// What fits that search for their starting points will want, and when their drivers last said so.
     claims: BTreeMap<FitId, (Want, Instant)>,
     /// Since when each run has had a vacant place.
@@ -120,6 +122,7 @@ impl History {
                 Seen { queue, ended, busy_since, resting_since: None, patience, is_looping },
             );
         }
+        self.turns.follow(queues, now);
         for (fit, mut seen) in before {
             let since = *seen.resting_since.get_or_insert(now);
             if now - since < REST.max((since - seen.busy_since) / BUSY_FOR_EACH_REST) && is_open(fit) {
@@ -168,12 +171,15 @@ impl History {
         }
     }
 
-    /// Fills in the datasets and the overdue preparations of each node, and forgets the nodes that have gone.
+    /// Fills in the datasets of each node and its runs that may give way, and forgets the nodes that have gone.
     pub fn warm(&mut self, nodes: &mut [Node]) {
         let mut before = std::mem::take(&mut self.warm);
         let overdue =
             BTreeSet::from_iter(self.preparations.values().filter(|it| it.is_overdue).map(|it| it.run));
+        let yielding = self.turns.yielding();
         for node in nodes {
+            node.yielding =
+                node.runs.iter().filter_map(|it| Some((it.run, *yielding.get(&it.run)?))).collect();
             node.overdue = node.preparing.iter().copied().filter(|run| overdue.contains(run)).collect();
             let warmth = before.remove(&node.peer.id).unwrap_or_default();
             (node.datasets, node.last_tenant) =
@@ -182,9 +188,12 @@ impl History {
         }
     }
 
-    /// Notes where evaluations are about to start.
+    /// Notes where evaluations are about to start, and which runs are recalled.
     pub fn note(&mut self, decisions: &[Decision]) {
         for decision in decisions {
+            if let &Decision::Recall(run) = decision {
+                self.turns.note_recall(run);
+            }
             let Decision::Start { place: (fit, _), gang, memory, .. } = decision else { continue };
             let Some(Seen { queue, .. }) = self.fits.get_mut(fit) else { continue };
             queue.last_gang.clone_from(gang);

@@ -14,6 +14,7 @@
 //! | `homes` | which nodes are kept for a fit that searches for its starting point |
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
+//! | `turns` | which long runs may give their memory up to a short evaluation |
 //! | `heirs` | who takes over from a member that has gone |
 //! | `history`, `health`, `rates` | what the leader has seen of the fits and of the nodes, beyond the record |
 
@@ -29,6 +30,7 @@ mod roster;
 mod shares;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -54,6 +56,8 @@ use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
 const RECALL_FRACTION: u64 = 8;
 /// And only if that time is at least this many milliseconds. A shorter run is soon out of the way.
 const SHORTEST_RECALLED: u64 = 1_000;
+/// An attempt that cuts have made start over so often gets as few nodes as can hold it. A lone node needs no links.
+const SPLITS_BEFORE_NARROWING: u8 = 4;
 
 /// A member that takes work.
 #[derive(Debug, Clone)]
@@ -71,6 +75,8 @@ pub struct Node {
     pub preparing: Vec<RunId>,
     /// Those of these that have been at it for so long that they give way to another analyst's evaluation.
     pub overdue: Vec<RunId>,
+    /// Its long runs that give way to another analyst's short evaluation, each with the milliseconds that this would gain.
+    pub yielding: Vec<(RunId, u64)>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
     /// A [sick](Health::is_sick) node is in no gang that can do without it.
@@ -108,6 +114,8 @@ pub struct Job {
     pub has_started: bool,
     /// How often it has had to start over because nodes died.
     pub restarts: u8,
+    /// Likewise for its latest attempt, because members of its gang were cut off.
+    pub splits: u8,
 }
 
 /// An evaluation that has a gang.
@@ -168,6 +176,7 @@ impl Node {
             small_lane: 0,
             occupied: 0,
             overdue: Vec::new(),
+            yielding: Vec::new(),
             runs,
             preparing,
             answering: true,
@@ -194,13 +203,19 @@ impl Node {
 }
 
 impl Job {
+    fn new(place: Place, demand: Demand) -> Self {
+        Self { place, attempts: 1, demand, forced: None, has_started: false, restarts: 0, splits: 0 }
+    }
+
     pub fn want(&self) -> Want {
         Want::of(&self.demand, self.forced)
     }
 
     /// A lone node takes all its work with it when it dies. So work that has had to start over gets a gang that can be repaired.
+    /// Short work gets one only if that goes on, as it can on crowded nodes.
     fn narrowest_that_lasts(&self) -> usize {
-        if self.restarts > 0 && self.demand.work >= SHORTEST_RECALLED { 2 } else { 1 }
+        let borne = if self.demand.work >= SHORTEST_RECALLED { 0 } else { 2 };
+        if self.restarts > borne { 2 } else { 1 }
     }
 }
 
@@ -260,6 +275,7 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
                 claim.held += gang.len();
                 *held_by.entry(claim.queue.owner).or_default() += gang.len();
             }
+            decisions.extend(cluster.displaced.drain(..).map(Decision::Recall));
             decisions.push(decision);
         }
         turns.push(Reverse((claim.turn(&held_by), next)));
@@ -285,7 +301,7 @@ fn divide(nodes: &[Node], capacities: &Capacities, queues: &[Queue]) -> Vec<Shar
 pub fn rehearse(nodes: usize, threads: usize, memory: u64, demands: &[Demand]) -> Vec<usize> {
     let node = |id| Node::new(Peer { id, address: ([127, 0, 0, 1], 0).into() }, threads, memory);
     let queue = |(fit, &demand)| {
-        let job = Job { place: (fit, 0), attempts: 1, demand, forced: None, has_started: false, restarts: 0 };
+        let job = Job::new((fit, 0), demand);
         Queue {
             fit,
             owner: fit,
@@ -363,6 +379,7 @@ impl Claim {
         let width = forced.unwrap_or(even.min(useful).max(lane));
         // Whoever asked for one node would rather have two than no answer.
         let width = if job.restarts > 1 { width.max(job.narrowest_that_lasts()) } else { width };
+        let width = if job.splits >= SPLITS_BEFORE_NARROWING { narrowest } else { width };
         let width = width.min(cluster.nodes.len()).clamp(narrowest, widest);
         // Where memories differ, a width between two that fit may not fit.
         let width = (narrowest..=width).rfind(|&width| capacities.hold(&demand, width)).unwrap_or(narrowest);
@@ -373,8 +390,13 @@ impl Claim {
         }
         let access = if self.held == 0 || width <= due { access } else { Access::Idle };
         let least = if self.held > 0 && forced.is_none() { lane.clamp(narrowest, width) } else { narrowest };
-        let Some((gang, memory, shares)) = cluster.take_gang(&job, &self.queue, least..=width, access) else {
-            if self.held == 0 && !self.queue.is_patient {
+        let insists = self.held == 0 && !self.queue.is_patient;
+        let mut taken = cluster.take_gang(&job, &self.queue, least..=width, access);
+        if taken.is_none() && insists && access == Access::Anywhere {
+            taken = cluster.take_from_long_runs(&job, &self.queue, least..=width);
+        }
+        let Some((gang, memory, shares)) = taken else {
+            if insists {
                 cluster.reserve(&self.queue, &demand, width);
                 if access == Access::Anywhere {
                     cluster.make_way(self.queue.owner, &demand, width);

@@ -100,8 +100,7 @@ pub fn refusal(nodes: &[Node], absent: &Absent, fit: &Queue, demand: Demand) -> 
     if nodes.is_empty() {
         return None;
     }
-    let place = (fit.fit, fit.submitted);
-    let job = Job { place, attempts: 1, demand, forced: None, has_started: false, restarts: 0 };
+    let job = Job::new((fit.fit, fit.submitted), demand);
     Roster { present: &Capacities::of(nodes), absent }.refusal(&job, fit)
 }
 

@@ -17,16 +17,7 @@ fn nodes(count: u64) -> Vec<Node> {
 
 fn queue(fit: u64, jobs: u64, bytes: u64, useful_nodes: usize) -> Queue {
     let demand = Demand { bytes, bytes_per_node: 1 << 20, useful_nodes, ..Demand::default() };
-    let jobs: VecDeque<_> = (0..jobs)
-        .map(|seq| Job {
-            place: (fit, seq),
-            attempts: 1,
-            demand,
-            forced: None,
-            has_started: false,
-            restarts: 0,
-        })
-        .collect();
+    let jobs: VecDeque<_> = (0..jobs).map(|seq| Job::new((fit, seq), demand)).collect();
     let want = Want::total(jobs.iter().map(Job::want));
     Queue { fit, dataset: fit, unfinished: jobs.len(), want, jobs, ..Queue::default() }
 }
@@ -101,7 +92,9 @@ fn a_gang_keeps_off_a_node_that_is_sick_or_that_it_has_lost_unless_it_needs_its_
 fn long_work_that_a_death_has_made_start_over_gets_a_gang_that_can_be_repaired() {
     let mut queues = Vec::from_iter((0..6).map(|fit| sized(fit, if fit == 1 { 0 } else { 20 }, 8, 24)));
     queues[..2].iter_mut().for_each(|queue| queue.jobs[0].restarts = 1);
-    assert_eq!(widths(nodes(3), queues), [2, 1, 1, 1, 1, 1]);
+    assert_eq!(widths(nodes(3), queues.clone()), [2, 1, 1, 1, 1, 1]);
+    queues[1].jobs[0].restarts = 3;
+    assert_eq!(widths(nodes(3), queues), [2, 2, 1, 1, 1, 1]);
 
     // Even if that takes a node that it has lost before.
     let mut queue = Queue { lost_before: vec![(0, 0)], ..sized(1, 20, 8, 24) };
@@ -528,4 +521,74 @@ fn fits_that_take_turns_for_memory_seldom_move_and_none_waits_long() {
     println!("{runs} runs, {moves} moves, waits of up to {longest_wait}");
     assert!(runs > 310 && 3 * moves < runs && longest_wait < 3 * TICKS_A_RUN);
     assert!(fits.iter().all(|fit| 15 * fit.submitted > runs));
+}
+
+#[test]
+fn an_attempt_that_cuts_keep_starting_over_gets_as_few_nodes_as_can_hold_it() {
+    let width = |splits, bytes, forced| {
+        let mut queue = begun(queue(1, 1, bytes, 8));
+        (queue.jobs[0].splits, queue.jobs[0].forced) = (splits, forced);
+        widths(nodes(8), vec![queue])[0]
+    };
+    for forced in [None, Some(8)] {
+        assert_eq!([width(1, GIB, forced), width(7, GIB, forced), width(7, 5 * GIB, forced)], [8, 1, 2]);
+    }
+}
+
+/// One node, with a run of `LONG` seconds that has gone on for `age`. From then on another analyst always has an evaluation of
+/// `short` seconds, which does not fit beside it. Returns when the first of those ends, and when the long one does.
+fn contest(age: u64, short: u64) -> (u64, u64) {
+    let (mut history, zero) = (History::default(), Instant::now() + Duration::from_secs(LONG));
+    let (mut running, mut last_run, mut ends) = (Some((0, 0)), 1, Vec::new());
+    for second in age..10 * LONG {
+        let length = |fit| if fit == 0 { LONG } else { short };
+        ends.extend(running.take_if(|(fit, began)| second >= *began + length(*fit)).map(|it| (it.0, second)));
+        let end_of = |fit| ends.iter().find(|it| it.0 == fit).map(|it| it.1);
+        if let Some(both) = end_of(1).zip(end_of(0)) {
+            return both;
+        }
+        let (mut nodes, mut queues) = (nodes(1), Vec::new());
+        for fit in u64::from(end_of(0).is_some())..2 {
+            let submitted = 1 + ends.iter().filter(|it| it.0 == fit).count() as u64;
+            let mut queue =
+                Queue { owner: fit, submitted, since: last_run, ..begun(queue(fit, 1, 3 * GIB, 1)) };
+            (queue.jobs[0].demand.work, queue.jobs[0].place.1) = (1000 * length(fit), submitted);
+            if let Some((_, began)) = running.filter(|it| it.0 == fit) {
+                occupy(&mut nodes, &mut queue, last_run, 3 * GIB);
+                queue.running[0].age = 1000 * if fit == 0 { second } else { second - began };
+            }
+            queues.push(queue);
+        }
+        history.complete(&mut queues, |_| false, zero + Duration::from_secs(second));
+        history.warm(&mut nodes);
+        let decisions = admit(nodes, &Absent::default(), queues, &Cuts::new());
+        history.note(&decisions);
+        for decision in decisions {
+            match decision {
+                Decision::Recall(_) => running = None,
+                Decision::Start { place: (fit, _), .. } => {
+                    assert_eq!(running.replace((fit, second)), None, "two runs have the same memory");
+                    last_run += 1;
+                }
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+    panic!("one of them never ends");
+}
+
+const LONG: u64 = 3600;
+
+#[test]
+fn a_long_run_gives_way_to_anothers_short_ones_and_still_ends() {
+    for (age, short) in [(0, 2), (100, 2), (440, 30), (1700, 20)] {
+        let (first, long) = contest(age, short);
+        assert_eq!(first, age + short);
+        assert!(long < 5 * LONG / 2, "it took {long} s");
+    }
+}
+
+#[test]
+fn a_long_run_goes_on_if_it_would_lose_more_than_the_other_gains() {
+    assert_eq!([contest(1900, 2).1, contest(0, LONG / 2).1], [LONG; 2]);
 }

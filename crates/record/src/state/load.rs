@@ -67,6 +67,7 @@ impl State {
                 forced: task.nodes,
                 has_started,
                 restarts: task.restarts,
+                splits: task.splits,
             }
         };
         let running = |(seq, &run): (&u64, &RunId)| {
