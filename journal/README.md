@@ -141,6 +141,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [noisy maps](noisy-maps.md) | variances within 1% at every site, on noisy stations and tracks |
 | [next hour](next-hour.md) | a map of new values from kept variances, by conjugate gradients and no factor |
 | [screening](screening.md) | faulty rows and stretches, by rounds of leave-one-out |
+| [hold-outs](hold-outs.md) | dropping rows to predict them, where leaving out fails |
 | [draws](draws.md) | conditional draws that are right on lines, tracks and clusters, and their checks |
 | [clients](clients.md) | Python and R |
 | [long-files](long-files.md) | a file goes from the disk to the cluster once; and what each interface adds to a feature's time |

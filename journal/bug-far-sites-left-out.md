@@ -1,4 +1,4 @@
-# A site that is far from all others in its values or a covariate is left out badly (open)
+# A site that is far from all others in its values or a covariate is left out badly
 
 **Found by.** A developer's check of leaving out whole sites against dense algebra, since those predictions have no bound.
 
@@ -13,7 +13,9 @@
 
 **Causes.** The site is taken out of solutions that have all the data, so a few millionths of its own values stay in its predictions. And the other sites count as not determining a coefficient if they have under 1e-9 of its information.
 
-**Done.** A warning says if a value is over 10,000 standard errors out. Rows with `inf` were already counted as `unscored`.
-A cure, and a bound, would take a solve for each site after the check. That was not built. `validate --group` has bounds.
+**Fix.** A site with `inf`, or with a value over 10,000 standard errors out, is [dropped and predicted as new sites](hold-outs.md).
+One wild value moves the mean, and so can make every site such a one. The worst come first, and a warning says if some were not reached.
 
-**Tests.** In `test_effects.py`, `test_a_site_that_may_leak_into_its_own_predictions_is_announced`. The next is expected to fail.
+The other sites still have no bound. A hold-out has one, but would cost an evaluation for every site, which is what `validate --group` offers.
+
+**Tests.** `test_effects.py::test_a_site_that_is_far_from_the_others_is_left_out_as_well`, and `test_hold_outs.py`.

@@ -27,10 +27,9 @@ The last column is from the screening's code on exact leave-one-out by dense alg
 **What failed.** Leaving mended stretches out of the medians lowered those, so each flag brought another: 193 sound rows in one network whose model was far off.
 
 **Still open.** A dozen sensors show their own spread poorly. With fitted parameters, a level that is off by ten times that spread is found in under half of the networks.
-A fit can also take two faulty sensors for a huge static field, under which neither is out of the ordinary.
 Under a model whose effects and drift are 33 and 8 times too small, eight clean networks of 3,600 rows have 210 rows flagged, where they had 121.
 
 **Tests.** `numbers/two_faulty_sensors_hide_each_other_in_a_small_network`; in `test_screening.py`, `test_it_settles_beside_several_gross_faults` and the next.
-`numbers/a_fit_can_explain_two_faulty_sensors_away` is expected to fail.
+Faults that a fit takes for a huge field were [mended later](bug-faults-vouch-for-each-other.md).
 
 Cost: where the model is far off, the trials take up to twelve more rounds.

@@ -159,7 +159,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A sound information was withheld when the values were far beyond the model's scale](bug-information-withheld-for-large-values.md)
 - [A gradient on few sites missed its aim](bug-gradient-without-a-margin.md)
 - [Huge effects took a gradient beyond its bound](bug-rounding-of-a-gradients-sums.md)
-- [Leave-one-out gave an infinite variance in place of a huge one (open in some corners)](bug-huge-variance-left-out.md)
+- [Leave-one-out gave an infinite variance in place of a huge one](bug-huge-variance-left-out.md)
 - [A short prediction was refused for its log-likelihood](bug-short-prediction-near-zero.md)
 - [Repeated rows with replicates and no nugget were refused as too large](bug-singular-rows-called-too-large.md)
 - [Leave-one-out's `inf` was silent for a fill value in a covariate](bug-fill-value-left-out.md)
@@ -417,8 +417,10 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [The fullest node of a gang holds far more sites than admission allowed (partly open)](bug-fullest-node.md)
 - [A sensor that was off in all its rows was never flagged](bug-whole-sensor-unflagged.md)
 - [Faulty sensors hid each other, and gross faults left a screening unfinished](bug-faults-hide-each-other.md)
+- [A fit explained faults away, and a faulty day used up the rounds](bug-faults-vouch-for-each-other.md)
+- [A screening left a row at eleven standard errors](bug-last-round-unjudged.md)
 - [A screening gave too small a variance beside a fault](bug-variance-beside-a-fault.md)
-- [A site that is far from all others is left out badly](bug-far-sites-left-out.md) (open)
+- [A site that is far from all others is left out badly](bug-far-sites-left-out.md)
 - [A small panel's second starts used up its limit of evaluations](bug-second-starts-use-up-the-limit.md)
 - [Repeated rows got no warning under replicates](bug-repeats-within-replicates.md)
 - [A long fault got its sound side flagged](bug-sound-side-of-a-long-fault.md)

@@ -331,3 +331,6 @@ One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 
 `full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
 The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
+
+Three tests asserted the warning that stood in for a right answer: `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` and `test_so_it_is_in_a_stored_dataset` in `test_maps.py`, and
+`test_a_site_that_may_leak_into_its_own_predictions_is_announced` in `test_effects.py`. The same inputs must now give the right numbers and no warning. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend.

@@ -157,16 +157,12 @@ def left_out_as_it_is(cluster, dense, fields):
     return cluster.evaluate(cluster.new_fit(dataset), dense.parameters, **fields)["prediction"]
 
 
-def test_a_site_that_may_leak_into_its_own_predictions_is_announced(cluster):
-    assert "warnings" not in left_out_as_it_is(cluster, *with_a_far_site("value", 1e3))
-    assert "its own site's predictions" in left_out_as_it_is(cluster, *with_a_far_site("value", 1e8))["warnings"][0]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-far-sites-left-out.md")
 @pytest.mark.parametrize("column, size", [("value", 1e8), ("height", 1e5)])
 def test_a_site_that_is_far_from_the_others_is_left_out_as_well(cluster, column, size):
     dense, fields = with_a_far_site(column, size)
-    rows = rows_of(cluster, left_out_as_it_is(cluster, dense, fields))
+    found = left_out_as_it_is(cluster, dense, fields)
+    rows = rows_of(cluster, found)
+    assert "warnings" not in found
     means, variances = dense.leave_out(dense.data.x.to_numpy())
     assert (abs(rows["mean"] - means) / variances**0.5).max() < 0.1 and abs(rows.variance / variances - 1).max() < 0.01
 

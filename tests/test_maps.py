@@ -168,26 +168,24 @@ def beyond_reach(cluster, request):
     return lone_row(cluster, one_sound_row_in_a_level(1e30) if request.param == "noise" else far_out, ["level"])
 
 
-def test_an_infinite_variance_in_place_of_a_huge_one_is_announced(beyond_reach):
-    bounds, found, *_ = beyond_reach
-    is_announced = any(re.match(r"1 of (200|20000) rows have no prediction", it) for it in bounds.get("warnings", []))
-    assert is_announced == np.isinf(found["variance"])
+def test_every_finite_variance_is_given(beyond_reach):
+    bounds, found, mean, variance = beyond_reach
+    assert found["variance"] == pytest.approx(variance, rel=0.01) and not bounds.get("warnings")
+    if mean is not None:
+        assert 0 <= found["variance"] - variance <= bounds["variance_error_bound"]
+        assert abs(found["mean"] - mean) <= min(bounds["mean_error_bound"], 1e-3 * np.sqrt(variance))
 
 
 def test_so_it_is_in_a_stored_dataset(tmp_path):
     table = pd.DataFrame(np.random.default_rng(0).random((80_000, 4)), columns=["x", "y", "value", "height"])
     table.loc[7, "height"] = 1e9
-    point = {"variance": 1, "range": 0.002, "smoothness": 0.5, "nugget": 1}
+    point, mean = {"variance": 1, "range": 0.002, "smoothness": 0.5, "nugget": 1}, {"covariates": ["height"]}
     with Cluster(1, tmp_path, threads=4) as cluster:
-        evaluation, found = maps.run(cluster, open_fit(cluster, table), point, mean={"covariates": ["height"]})
-    assert list(np.flatnonzero(np.isinf(found["variance"]))) == [7]
-    assert any(it.startswith("1 of 80000 rows have no prediction") for it in evaluation["prediction"].get("warnings", []))
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bug-huge-variance-left-out.md")
-def test_every_finite_variance_is_given(beyond_reach):
-    _, found, _, variance = beyond_reach
-    assert found["variance"] == pytest.approx(variance, rel=0.02)
+        evaluation, found = maps.run(cluster, open_fit(cluster, table), point, mean=mean)
+        _, right = maps.run(cluster, open_fit(cluster, table.drop(7)), point, table.loc[[7], ["x", "y", "height"]], mean=mean)
+        lone, _ = maps.run(cluster, open_fit(cluster, table.assign(height=(table.index == 7) * 1)), point, mean=mean)
+    assert found["variance"][7] == pytest.approx(right["variance"][0], rel=0.01) and not evaluation["prediction"].get("warnings")
+    assert any(it.startswith("1 of 80000 rows have no prediction") for it in lone["prediction"].get("warnings", []))
 
 
 def test_draws_and_leave_one_out_do_without_a_loglik_that_rounding_has_spoilt(cluster):

@@ -60,8 +60,9 @@ def small_network(seed, sensors, days, size):
     return table.assign(value=table.value + size * is_faulty), is_faulty
 
 
-def assert_flags(cluster, table, point, is_faulty):
-    evaluation, found = maps.run(cluster, open_fit(cluster, table), point, covariance="network", mean={}, screen=4)
+def assert_flags(cluster, table, point, is_faulty, covariates=()):
+    mean = {"covariates": covariates}
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), point, covariance="network", mean=mean, screen=4)
     is_flagged = found.flagged > 0
     assert "warnings" not in evaluation["prediction"]
     assert is_flagged[is_faulty].all() and is_flagged[~is_faulty].sum() <= 3
@@ -77,6 +78,26 @@ def test_it_settles_beside_several_gross_faults(cluster, days):
 def test_two_faulty_sensors_do_not_hide_behind_the_fit_that_they_inflate(cluster):
     table, is_faulty = small_network(0, 2, range(90), 100)
     assert_flags(cluster, table, fitted(cluster, table, covariance="network", mean={})["parameters"], is_faulty)
+
+
+def test_nor_does_a_faulty_day_that_the_fit_takes_for_a_field(cluster):
+    for seed in range(3):
+        table, is_faulty = small_network(seed, 14, [30], 100)
+        assert_flags(cluster, table, fitted(cluster, table, covariance="network", mean={})["parameters"], is_faulty)
+
+
+@pytest.mark.parametrize("days", [[30], [30, 31, 32, 33], [0, 40, 89]], ids=str)
+def test_it_settles_if_all_sensors_are_faulty_at_once(cluster, days):
+    table, is_faulty = small_network(0, 14, days, 1000)
+    assert_flags(cluster, table, NETWORK, is_faulty)
+
+
+@pytest.mark.parametrize("others", [0, 1], ids=["a term of their own", "far out in a term"])
+@pytest.mark.parametrize("along", ["group", "time"])
+def test_what_a_covariate_explains_is_no_fault(cluster, along, others):
+    table, is_faulty = small_network(0, 0, [], 0)
+    height = np.where(table[along] < 2, 100, others * np.sin(table[along]))
+    assert_flags(cluster, table.assign(height=height, value=table.value + height), NETWORK, is_faulty, ["height"])
 
 
 WITH_FAULTS = {name: SCENES[name] for name in ("range_noise", "ratio", "replicates", "bivariate", "effects")} | {

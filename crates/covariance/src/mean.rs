@@ -170,11 +170,11 @@ impl Design {
         self.levels
     }
 
-    /// How many of these `rows` are such that the other rows determine every coefficient.
-    pub fn count_dispensable(&self, rows: &[usize]) -> usize {
+    /// Those of these `rows` without which the other rows determine every coefficient.
+    pub fn dispensable(&self, rows: &[usize]) -> Vec<usize> {
         let (basis, count) = (self.basis_vectors(), self.terms());
         let Some(factor) = SmallFactor::new(count, count, |r, c| precise_dot(&basis[r], &basis[c]).hi) else {
-            return rows.len();
+            return rows.to_vec();
         };
         let is_dispensable = |&&row: &&usize| {
             let whitened = factor.forward(basis.iter().map(|vector| vector[row]).collect());
@@ -190,7 +190,7 @@ impl Design {
             };
             precise_dot(&whitened, &whitened).hi < 0.9 || squares(factor.backward(whitened)) > ALONE
         };
-        rows.iter().filter(|row| self.far_out.contains(row) || is_dispensable(row)).count()
+        rows.iter().filter(|row| self.far_out.contains(row) || is_dispensable(row)).copied().collect()
     }
 
     fn checksum(&self) -> u64 {

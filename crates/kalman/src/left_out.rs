@@ -64,7 +64,6 @@ impl LeftOut<'_> {
                 }
             }
         }
-        all.warnings.extend(queries::unresolved(Some(&self.setup.design), &all.variance));
         Ok(all)
     }
 

@@ -117,7 +117,6 @@ impl Map<'_> {
         // No setting narrows the bounds, as for rows that are left out.
         all.warnings.extend(loose.warning(false));
         if wanted.new.is_none() {
-            all.warnings.extend(queries::unresolved(Some(&setup.design), &all.variance));
             all.warnings.push(
                 "each row was left out by itself, which shows how well gaps are filled; to judge a map of so many stations, \
                  hold out folds of whole stations"

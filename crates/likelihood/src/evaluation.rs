@@ -13,7 +13,7 @@ use problem::request::{Method, Places, Product, Request};
 use problem::setup::Setup;
 use problem::{Problem, Targets};
 use queries::map::Mapping;
-use queries::{Answers, Coefficients, Gradient, Kriging, Prediction};
+use queries::{Answers, Coefficients, Gradient, Kriging, LeftOut, Prediction};
 use tile::{Intact, Sealed};
 use tiled::Tiling;
 
@@ -63,12 +63,23 @@ impl Evaluation {
         let mut setup = attempt.setup(rows, problem)?;
         attempt.stations = problem.stations().map(|stations| stations.count());
         let attempt = Arc::new(Sealed::from(attempt));
-        let targets = attempt
-            .request
-            .predict
-            .as_ref()
-            .map(|new| Targets::new(problem.dataset(), &setup.design, new, &attempt.request));
-        let targets = targets.transpose().map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?;
+        let targets = match (attempt.hold_out(), &attempt.request.predict) {
+            (Some(_), _)
+                if attempt.method == Method::Kronecker && !kronecker::is_able(&attempt.request, problem) =>
+            {
+                return Err(Refusal::LargePanel);
+            }
+            (Some((_, held)), _) => Some(attempt.held_targets(
+                (&given.dataset, &held.targets),
+                problem.dataset(),
+                &setup.design,
+            )?),
+            (None, Some(new)) => Some(
+                Targets::new(problem.dataset(), &setup.design, new, &attempt.request)
+                    .map_err(|why| Refusal::Input(format!("in `predict`: {why}")))?,
+            ),
+            (None, None) => None,
+        };
         let targets = targets.map(Arc::new);
         if let Some((regions, sites)) = attempt.request.regions.as_ref().zip(attempt.request.predict.as_ref())
         {
@@ -329,11 +340,9 @@ impl Evaluation {
         };
         let placed = &self.trusted.sources.last().expect("it has the rows").dataset;
         let mut prediction = prediction.map(|prediction| prediction.doubting_periods(request, placed));
-        let is_mended = !self.attempt.screening.is_empty() && !self.attempt.screening.drops_rows();
-        let rows = &self.trusted.sources[usize::from(is_mended)].dataset;
-        match prediction.as_mut().map_or(Ok(None), |left_out| self.attempt.screened(left_out, rows)) {
+        match prediction.as_mut().map_or(Ok(None), |it| self.next_round(it, &checked, &spent)) {
             Ok(None) => {}
-            Ok(Some(next)) => return Verdict::Again(Attempt { spent, ..next }),
+            Ok(Some(next)) => return Verdict::Again(next),
             Err(why) => return Verdict::Refused(why),
         }
         let coefficients = Coefficients::new(setup, &checked, request.restricted);
@@ -405,14 +414,51 @@ impl Evaluation {
         Verdict::Answer(answer.sealed())
     }
 
+    /// What follows an attempt that has `found` this, if rows are left out or held out. If nothing does, that is made the answer.
+    fn next_round(
+        &self,
+        found: &mut Prediction,
+        checked: &Checked,
+        spent: &Tally,
+    ) -> Result<Option<Attempt>, Refusal> {
+        let (attempt, given): (&Attempt, _) = (&self.attempt, &self.trusted.sources[0].dataset);
+        let Request { model, places, screen, .. } = &attempt.request;
+        let left_out = match places {
+            _ if attempt.hold_out().is_some() => {
+                return attempt.after_hold_out(found.clone(), given, spent.clone()).map(Some);
+            }
+            Places::LeftOut => LeftOut::Rows(self.setup.form.is_none().then_some(&self.setup.design)),
+            Places::SitesLeftOut => {
+                LeftOut::Sites { rows: &given.marked(), may_leak: self.mapping.is_some() }
+            }
+            Places::Listed | Places::Stored { .. } => return Ok(None),
+        };
+        let (rows, value) = (found.mean.len(), |row: usize| model.to_gaussian(given.values()[row]));
+        let may_plan = screen.is_none() && rows <= MOST_FOR_EVERY_PAIR;
+        let next = match attempt.replacements.complete(found, (&left_out, value), may_plan) {
+            Some(replacements) => Some(Attempt { replacements, ..attempt.clone() }),
+            None => {
+                let is_mended = !attempt.screening.is_empty() && !attempt.screening.drops_rows();
+                let values = &self.trusted.sources[usize::from(is_mended)].dataset;
+                attempt.screened((found, checked.residual.quadratic.hi), values)?
+            }
+        };
+        Ok(next.map(|next| Attempt { spent: spent.clone(), ..next }.or_its_hold_out(rows)))
+    }
+
     fn unlearning(&self, verdict: Verdict) -> Verdict {
-        // The next round of a screening follows no failure.
-        if matches!(&verdict, Verdict::Again(next) if next.screening != self.attempt.screening) {
+        // A further round follows no failure.
+        let is_a_round = |next: &Attempt| {
+            next.screening != self.attempt.screening || next.serves.is_some() != self.attempt.serves.is_some()
+        };
+        if matches!(&verdict, Verdict::Again(next) if is_a_round(next)) {
             return verdict;
         }
-        self.attempt
-            .unlearning((&self.setup, self.setting.sites, self.budget), verdict)
-            .unless_quadratic(&self.attempt, self.setting.sites)
+        let verdict = self.attempt.unlearning((&self.setup, self.setting.sites, self.budget), verdict);
+        match verdict.unless_quadratic(&self.attempt, self.setting.sites) {
+            Verdict::Refused(_) if let Some(next) = self.attempt.without_hold_out() => Verdict::Again(next),
+            verdict => verdict,
+        }
     }
 
     fn failed(&self, spent: Tally) -> Failed<'_> {

@@ -102,7 +102,9 @@ async fn prepare_within(
         if let Some(next) = attempt.counted(&holdings.lease.problem).map_err(Verdict::Refused)? {
             return Err(Verdict::Again(next).into());
         }
-        let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang).map_err(Verdict::Refused)?;
+        let instead = attempt.without_hold_out().map(Verdict::Again);
+        let evaluation = Evaluation::new(&holdings.lease.problem, attempt, gang)
+            .map_err(|why| instead.unwrap_or(Verdict::Refused(why)))?;
         // If that is stopped for want of memory, so is the graph's first task.
         if let Ok(Some(verdict)) = allowance.watching(|| Ok(evaluation.foregone())) {
             return Err(Box::new(verdict));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use covariance::Design;
 use covariance::simulate::MOST_SIMULATED;
-use geometry::{Columns, DataError, Dataset, Panel, Sites};
+use geometry::{Columns, DataError, Dataset, MarkedSites, Panel, Sites};
 use tile::{Intact, Sealed};
 
 use crate::request::Request;
@@ -37,14 +37,24 @@ impl Targets {
         dataset: &Dataset,
         design: &Design,
         columns: &Columns,
+        request: &Request,
+    ) -> Result<Self, DataError> {
+        let mut marked = dataset.mark(columns)?;
+        if request.model.has(covariance::Extension::Bivariate) {
+            marked = marked.with_pollutants(columns)?;
+        }
+        Self::of_marked(dataset, design, (&marked, columns), request)
+    }
+
+    /// The same for sites that are `marked` already, so that the `columns` only give their covariates.
+    pub fn of_marked(
+        dataset: &Dataset,
+        design: &Design,
+        (marked, columns): (&MarkedSites, &Columns),
         Request { model, draws, .. }: &Request,
     ) -> Result<Self, DataError> {
         let (sites, panel) = if model.is_of_panels() {
-            let mut marked = dataset.mark(columns)?;
-            if model.has(covariance::Extension::Bivariate) {
-                marked = marked.with_pollutants(columns)?;
-            }
-            let panel = model.stations_in(Panel::of_new_sites(&dataset.marked(), &marked), &marked);
+            let panel = model.stations_in(Panel::of_new_sites(&dataset.marked(), marked), marked);
             let (sites, times, draws) = (panel.stations.len(), panel.visits.len(), draws.count);
             let numbers = (sites + dataset.sites().estimate_distinct()) * times;
             if draws > 0 && (numbers > MOST_SIMULATED || numbers * draws > MOST_BATCHES * MOST_SIMULATED) {
@@ -52,12 +62,12 @@ impl Targets {
             }
             (marked.stations_of(&panel).place(&model.metric())?, Some(Arc::new(panel.into())))
         } else {
-            (dataset.locate(columns)?, None)
+            (dataset.place_alike(marked)?, None)
         };
         if draws.count > 0 && sites.is_torn() {
             return Err(DataError::TooLongToDraw);
         }
-        let levels = if design.levels() > 0 { dataset.levels_of(columns)? } else { Vec::new() };
+        let levels = if design.levels() > 0 { dataset.levels_of(marked) } else { Vec::new() };
         Ok(Self { sites, panel, trend: design.extend(columns)?.into(), levels: levels.into() })
     }
 

@@ -1,8 +1,5 @@
 //! How close a variance is meant to be, and the warning about those that may not be.
 
-use covariance::Design;
-use itertools::Itertools;
-
 /// A variance is meant to be too large by at most this share of the exact one.
 pub(super) const TOLERANCE: f64 = 0.01;
 /// For that purpose no variance is less than this share of the field's.
@@ -13,21 +10,15 @@ pub(crate) fn allowed_error(variance: f64, sill: f64) -> f64 {
     TOLERANCE * variance.max(LEAST_VARIANCE * sill)
 }
 
-/// The warning about rows that were left out, and whose `variances` are given as infinite though the exact ones are not.
-/// Without the whole `design` they cannot be told from those that are truly infinite, so it is about all.
-pub fn unresolved(design: Option<&Design>, variances: &[f64]) -> Option<String> {
-    let infinite = variances.iter().positions(|variance| variance.is_infinite()).collect_vec();
-    let (count, doubt) = match design {
-        _ if infinite.is_empty() => return None,
-        Some(design) => (design.count_dispensable(&infinite), ""),
-        None => (infinite.len(), ", unless such a row alone determines it"),
-    };
+/// The warning about `count` of the `rows` that were left out, whose variances are given as infinite. Unless the exact ones
+/// `are_finite`, they cannot be told from those that are truly infinite.
+pub(crate) fn unresolved(count: usize, rows: usize, are_finite: bool) -> Option<String> {
+    let doubt = if are_finite { "" } else { ", unless such a row alone determines it" };
     (count > 0).then(|| {
         format!(
-            "{count} of {} rows have no prediction, and an infinite variance in place of a very large one: what the \
+            "{count} of {rows} rows have no prediction, and an infinite variance in place of a very large one: what the \
              other rows say of a coefficient is lost in rounding beside them{doubt}. Drop such a row from the data and \
-             predict at its site, or use fewer covariates",
-            variances.len()
+             predict at its site, or use fewer covariates"
         )
     })
 }

@@ -153,11 +153,15 @@ pub struct MeanOptions {
 }
 
 impl MeanOptions {
-    /// These flags, completed from a saved fit. Its terms, its intercept and its kind of likelihood are each kept unless a flag
-    /// gives that part.
+    /// These flags, completed from a saved fit. Its covariates, its factors, its intercept and its kind of likelihood are each
+    /// kept unless a flag gives that part. An empty list gives none.
     pub fn or(&self, saved: Terms, mean: Option<&Mean>) -> Self {
-        let has_terms = !self.covariates.is_empty() || !self.factors.is_empty();
-        let Terms { covariates, factors, .. } = if has_terms { self.terms() } else { saved };
+        let or = |own: &[String], saved| match own {
+            [] => saved,
+            _ => own.iter().filter(|name| !name.is_empty()).cloned().collect(),
+        };
+        let (covariates, factors) =
+            (or(&self.covariates, saved.covariates), or(&self.factors, saved.factors));
         let intercept = self.intercept || !self.no_intercept && mean.is_some_and(|mean| mean.intercept);
         let reml = self.reml || mean.is_some_and(|mean| mean.reml);
         Self { intercept, no_intercept: !intercept, covariates, factors, reml }

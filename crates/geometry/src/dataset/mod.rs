@@ -258,21 +258,26 @@ impl Dataset {
 
     /// New sites, from columns with the same coordinates as the dataset's. They are placed as its own are.
     pub fn locate(&self, columns: &Columns) -> Result<Sites, DataError> {
-        let sites = self.unplaced(columns)?;
-        match &self.placement {
-            Some((marked, metric)) => marked.locate(sites, columns)?.place(metric),
-            None => Ok(sites),
-        }
+        self.place_alike(&self.mark(columns)?)
+    }
+
+    /// The same for `new` sites that are [marked](Self::mark) already.
+    pub fn place_alike(&self, new: &MarkedSites) -> Result<Sites, DataError> {
+        self.placement.as_ref().map_or_else(|| Ok(new.sites().clone()), |(_, metric)| new.place(metric))
     }
 
     /// The [level](MarkedSites::levels) of each of those new sites. One that the data lacks is numbered after the data's.
-    pub fn levels_of(&self, columns: &Columns) -> Result<Vec<u32>, DataError> {
-        Ok(self.marked().levels_of(&self.mark(columns)?))
+    pub fn levels_of(&self, new: &MarkedSites) -> Vec<u32> {
+        self.marked().levels_of(new)
     }
 
     /// Those new sites before any placement, with what their rows say besides.
     pub fn mark(&self, columns: &Columns) -> Result<MarkedSites, DataError> {
-        self.marked().locate(self.unplaced(columns)?, columns)
+        let sites = self.unplaced(columns)?;
+        match &self.placement {
+            Some((marked, _)) => marked.locate(sites, columns),
+            None => Ok(MarkedSites::at_times(sites, None)),
+        }
     }
 
     /// Its rows as they were before any placement.

@@ -163,6 +163,11 @@ impl MarkedSites {
         })
     }
 
+    /// These rows as new sites of the dataset's others. They keep their kinds only if those `are_pollutants`.
+    pub fn into_new_sites(self, are_pollutants: bool) -> Self {
+        Self { sites: self.sites.with_noise(None), kinds: self.kinds.filter(|_| are_pollutants), ..self }
+    }
+
     /// The marks that they were read by. For an anisotropic metric on the sphere the centre is filled in, so that these
     /// marks give the same model on any other rows: those of a fold, say.
     pub fn resolved_marks(&self, metric: &Metric) -> Result<Marks, DataError> {

@@ -12,7 +12,7 @@ use problem::predictors::Predictors;
 use problem::request::{Method, Mode, Places, Request};
 use problem::setup::Setup;
 use problem::stations::Stations;
-use queries::{Gradient, Prediction, Screening};
+use queries::{Gradient, Prediction, Replacements, Screening};
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
@@ -60,6 +60,10 @@ pub struct Attempt {
     pub(crate) only_counts: bool,
     /// What the earlier rounds of a [screening](Request::screen) have found.
     pub(crate) screening: Screening,
+    /// For the rows or the sites that an earlier round could not leave out.
+    pub(crate) replacements: Replacements,
+    /// If it is at a [hold-out](super::hold_out): the attempt that wants that, and the number of the dataset's rows.
+    pub(crate) serves: Option<Box<(Self, usize)>>,
     /// Whether it looks for the variances of an earlier map, or brings its own for a later one.
     pub(crate) keeping: Keeping,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
@@ -133,6 +137,8 @@ impl Attempt {
             panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
             screening: Screening::default(),
+            replacements: Replacements::default(),
+            serves: None,
             keeping: Keeping::Nothing,
             may_borrow_gradient: false,
             borrowed_gradient: None,
@@ -342,10 +348,10 @@ impl Attempt {
             .map_err(|why| Refusal::Input(why.to_string()))
     }
 
-    /// The `rows` without the faults that its screening has found, if there are any.
+    /// The `rows` without the faults that its screening has found, or those that it holds out, if there are any.
     pub(crate) fn mended(&self, rows: &Problem) -> Result<Option<Problem>, Refusal> {
         if self.screening.is_empty() {
-            return Ok(None);
+            return self.kept_rows(rows);
         }
         let (rows, model, screening) = (rows.dataset(), &self.request.model, &self.screening);
         let marked = self.marked(rows)?;
@@ -364,7 +370,7 @@ impl Attempt {
     /// The next round of its screening, if the one in which each of the `rows` was `left_out` is not the last.
     pub(crate) fn screened(
         &self,
-        left_out: &mut Prediction,
+        left_out: (&mut Prediction, f64),
         rows: &Dataset,
     ) -> Result<Option<Self>, Refusal> {
         let Some(limit) = self.request.screen else { return Ok(None) };
@@ -374,7 +380,7 @@ impl Attempt {
         Ok(next.map(|screening| Self { screening, nth: self.nth + 1, ..self.clone() }))
     }
 
-    fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {
+    pub(crate) fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {
         MarkedSites::read(rows, &self.request.marks, self.request.model.has_time()).map_err(MeanError::Data)
     }
 

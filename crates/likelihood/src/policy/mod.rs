@@ -9,6 +9,7 @@ mod batch;
 pub(crate) mod budget;
 mod distance;
 mod experience;
+mod hold_out;
 pub(crate) mod repeats;
 pub(crate) mod retry;
 mod tuning;

@@ -434,6 +434,7 @@ impl Attempt {
     ///
     /// An attempt that passed its check can answer, with its bounds, in place of one with more digits. And the far field can replace
     /// a product by every entry that was chosen for its speed, which keeps several times the copies of the vectors.
+    /// Hold-outs can be done without.
     pub fn substitute(&self, before: &Self) -> Option<Self> {
         if let Digits::More { method, budget, nth, memory_factor } = self.digits {
             return Some(Self {
@@ -444,6 +445,9 @@ impl Attempt {
                 digits: Digits::Forgone,
                 ..self.clone()
             });
+        }
+        if self.serves.is_some() {
+            return std::iter::successors(self.without_hold_out(), Self::without_hold_out).last();
         }
         (self.asks_for_more_than(before) && self.outgrew_by_every_entry && self.request.product.is_none())
             .then(|| {

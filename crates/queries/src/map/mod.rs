@@ -365,10 +365,6 @@ impl Mapping {
             (all.draws, all.warnings) = draws::assemble(self, rows, &firsts);
         }
         all.warnings.extend(loose.warning(self.new.is_some()));
-        if self.new.is_none() {
-            all.warnings
-                .extend(crate::loose::unresolved(has_design.then_some(&*self.setup.design), &all.variance));
-        }
         Some(Prediction { sites_repeat: self.sites_repeat, ..all })
     }
 

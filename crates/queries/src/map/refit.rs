@@ -15,8 +15,6 @@ use crate::loose::TOLERANCE;
 
 /// The other sites do not determine a coefficient if they leave less than this share of its term's square.
 const UNDETERMINED: f64 = 1e-9;
-/// A few millionths of a site's own values can leak into its predictions. That matters from so many standard errors on.
-const GROSS: f64 = 1e4;
 
 /// What all sites share.
 struct Refit<'a> {
@@ -67,11 +65,6 @@ pub(super) fn prediction(
              means are less exact too; to be sure of the scores, hold out the sites in folds",
             100.0 * TOLERANCE
         )
-    }));
-    let is_gross =
-        |row: usize| (mapping.value(row)[0] - all.mean[row]).abs() > GROSS * all.variance[row].sqrt();
-    all.warnings.extend((0..rows).any(is_gross).then(|| {
-        "a value is so far from the other sites' that it may have moved its own site's predictions; drop it and validate again".into()
     }));
     izip!(&all.mean, &all.variance)
         .all(|(mean, variance)| mean.is_finite() && !variance.is_nan())

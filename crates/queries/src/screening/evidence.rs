@@ -110,7 +110,12 @@ impl<'a> Evidence<'a> {
             let variance = evidence.ends[own.start][1];
             [evidence.sum(own) + variance * shifts::of_most(&shifted[own.clone()]), variance]
         });
-        let wholes = misfits::of_wholes(series, &sums.collect_vec());
+        let shown = misfits::of_wholes(series, &sums.collect_vec());
+        let mut wholes = shown.iter().map(|it| it.map(|it| it.max(misfits::LEAST_OF_WHOLES))).collect_vec();
+        for (own, variance) in &so_far.apart {
+            let sensor = series.sensor_at(own.start);
+            wholes[sensor] = shown[sensor].map(|it| it * (variance * evidence.ends[own.start][1]).max(1.0));
+        }
         Self { misfits: misfits::of_lengths(series, squares), wholes, of_known, ..evidence }
     }
 
@@ -138,6 +143,12 @@ impl<'a> Evidence<'a> {
         let is_long = places.len() > LONGEST || places == own && own.len() > 1;
         // This takes the sums before the stretch and after it to be uncorrelated.
         is_long.then(|| self.ends[places.start][1] + self.ends[places.end - 1][0] - self.ends[own.start][1])
+    }
+
+    /// The sum over a whole sensor, in its standard errors.
+    pub fn score(&self, sensor: usize) -> f64 {
+        let own = &self.series.sensors[sensor];
+        self.sum(own) / self.ends[own.start][1].sqrt()
     }
 
     pub fn sum(&self, places: &Range<usize>) -> f64 {

@@ -6,18 +6,20 @@ use geometry::MarkedSites;
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 
-use super::Screening;
 use super::series::Series;
-use crate::Prediction;
-
-/// The flagged rows' predictions go through the ledger, which has room for so many.
-const MOST_FLAGGED: usize = 40_000;
+use super::{MOST_ROUNDS, Screening, Suspect, local_maxima};
+use crate::hold_out::MOST_KEPT;
+use crate::{HoldOut, Prediction};
 
 /// What a round is for.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Stage {
     #[default]
     Searching,
+    /// It predicts a [crowd](super::together), which has been narrowed down so often.
+    WithoutCrowd(HoldOut, usize),
+    /// It predicts the sensors that stand [apart](super::together).
+    WithoutSensors(HoldOut),
     /// It predicts the sound rows. These are the means and the variances of the others, each with the bound on its errors.
     OnSoundRows(Box<[(Vec<f64>, f64); 2]>),
     /// The sound rows cannot be taken alone, so the mended values must do.
@@ -47,22 +49,65 @@ impl Screening {
         if self.is_empty() {
             self.conclude(left_out, series);
             return None;
-        } else if rows.len() > MOST_FLAGGED || rows.len() == series.rows.len() {
+        } else if rows.len() > MOST_KEPT || rows.len() == series.rows.len() {
             self.keeping_all_rows().conclude(left_out, series);
             return None;
         }
         let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
-        let Self { faults, unsettled, still_far_off, .. } = self;
+        let Self { faults, unsettled, still_far_off, rounds, .. } = self;
         Some(Self {
             stage: Stage::OnSoundRows(kept.into()),
             faults,
             unsettled,
             still_far_off,
+            rounds,
             ..Self::default()
         })
     }
 
-    /// Gives the last round's prediction all the rows, their flags and any warnings.
+    /// A row can be over the limit only now that its flagged neighbours are gone, or that it has its own value back. It is then
+    /// flagged too, and the round is made again. The `values` are those of all rows.
+    pub(super) fn after_last_round(
+        &self,
+        left_out: &mut Prediction,
+        series: &Series,
+        (values, model): (&[f64], &Model),
+        limit: f64,
+    ) -> Option<Self> {
+        let Stage::OnSoundRows(kept) = &self.stage else {
+            self.conclude(left_out, series);
+            return None;
+        };
+        let flagged = self.flagged(series);
+        for ((column, bound), (of_faults, their_bound)) in izip!(columns(left_out), kept.iter()) {
+            let mut kinds = [column.iter(), of_faults.iter()];
+            let next = |&length: &f64| *kinds[usize::from(length > 0.0)].next().expect("each row has one");
+            (*column, *bound) = (flagged.iter().map(next).collect(), bound.max(*their_bound));
+        }
+        let suspect = |(place, &row): (usize, &usize)| {
+            let shift = model.to_gaussian(values[row]) - left_out.mean[row];
+            let excess = shift.abs() / (limit * left_out.variance[row].sqrt());
+            (flagged[row] == 0.0 && excess > 1.0).then(|| Suspect {
+                sensor: series.sensor_at(place),
+                places: place..place + 1,
+                excess,
+                strength: excess,
+                shift,
+                fault: None,
+            })
+        };
+        let chosen = local_maxima(series, series.rows.iter().enumerate().filter_map(suspect).collect());
+        let count = chosen.len() + kept[0].0.len();
+        if chosen.is_empty() || self.rounds == MOST_ROUNDS || count >= MOST_KEPT.min(flagged.len()) {
+            Self { unsettled: self.unsettled.max(chosen.len()), ..self.clone() }.conclude(left_out, series);
+            return None;
+        }
+        let places = chosen.iter().map(|it| it.places.start).chain(self.still_far_off.iter().copied());
+        Self { still_far_off: places.sorted().collect(), rounds: self.rounds + 1, ..self.clone() }
+            .after_search(left_out, series)
+    }
+
+    /// Gives the last round's prediction its flags and any warnings.
     pub(super) fn conclude(&self, left_out: &mut Prediction, series: &Series) {
         let flagged = self.flagged(series);
         if self.unsettled > 0 {
@@ -71,19 +116,11 @@ impl Screening {
                 self.unsettled
             ));
         }
-        match &self.stage {
-            Stage::Searching => {}
-            Stage::OnSoundRows(kept) => {
-                for ((column, bound), (of_faults, their_bound)) in izip!(columns(left_out), kept.iter()) {
-                    let mut kinds = [column.iter(), of_faults.iter()];
-                    let next = |&length: &f64| *kinds[usize::from(length > 0.0)].next().expect("each row has one");
-                    (*column, *bound) = (flagged.iter().map(next).collect(), bound.max(*their_bound));
-                }
-            }
-            Stage::OnMendedRows => left_out.warnings.push(
+        if self.stage == Stage::OnMendedRows {
+            left_out.warnings.push(
                 "the flagged rows could not be set aside, so the variances beside them are too small; drop them and validate again"
                     .into(),
-            ),
+            );
         }
         left_out.further.push(("flagged".into(), flagged));
     }

@@ -10,13 +10,13 @@ use super::stretches::median;
 /// The spread of the stretches of a length is read off the data if those have room for so many.
 const FEWEST_STRETCHES: usize = 30;
 /// A whole sensor is tested if so many have about as many rows, or more.
-const FEWEST_SENSORS: usize = 12;
+pub const FEWEST_SENSORS: usize = 12;
 /// The median size of a standard normal.
-const MEDIAN_SIZE: f64 = 0.6745;
+pub const MEDIAN_SIZE: f64 = 0.6745;
 /// Three standard errors of a variance that is read off a median of squares, times the root of their number.
 const BY_CHANCE: f64 = 7.0;
 /// Whole sensors are believed to vary by at least this share of what the model says. A mean with a term for each leaves no spread at all.
-const LEAST_OF_WHOLES: f64 = 1.0 / 16.0;
+pub const LEAST_OF_WHOLES: f64 = 1.0 / 16.0;
 
 /// From a length of 1 on, given the `squares` of the standardized sums of each length. Only lengths that have one are tested.
 /// That of a mended stretch is infinite.
@@ -51,7 +51,7 @@ pub fn of_wholes(series: &Series, sums: &[[f64; 2]]) -> Vec<Option<f64>> {
         let centre = median(scores.clone())?;
         let shown = median(scores.iter().map(|it| (it - centre).powi(2)).collect())? / MEDIAN_SIZE.powi(2);
         let by_chance = BY_CHANCE / (count as f64).sqrt();
-        Some((shown - by_chance).max((shown * (1.0 + by_chance)).clamp(LEAST_OF_WHOLES, 1.0)))
+        Some((shown - by_chance).max((shown * (1.0 + by_chance)).clamp(f64::MIN_POSITIVE, 1.0)))
     };
     let mut known = HashMap::new();
     let of_sensor =

@@ -13,6 +13,7 @@ mod misfits;
 mod series;
 mod shifts;
 mod stretches;
+mod together;
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -49,6 +50,9 @@ const MOST_STEPS: usize = 2_000;
 /// trial* from this share of its limit on. A screening has at most so many trials.
 const TRIALS: (f64, usize) = (0.4, 6);
 
+/// Places in the [series](Series), and their shift on the scale where the model is Gaussian.
+type Faults = Vec<(Range<usize>, f64)>;
+
 /// What the rounds so far have found.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Screening {
@@ -58,9 +62,9 @@ pub struct Screening {
     unsettled: usize,
     /// The stretches that have had a [trial](TRIALS).
     tried: Vec<Range<usize>>,
-    /// Places in the [series](Series), and their shift on the scale where the model is Gaussian.
-    faults: Vec<(Range<usize>, f64)>,
-    /// The places whose shifts mostly cancel, and yet leave far more than a sound row could have. Known once the search has ended.
+    faults: Faults,
+    /// The places that are flagged once the search has ended, in order. Either their shifts mostly cancel, and yet leave far more
+    /// than a sound row could have, or they are over the limit among the sound rows.
     still_far_off: Vec<usize>,
     /// Those that have been withdrawn, once for each time.
     withdrawn: Vec<Range<usize>>,
@@ -68,6 +72,13 @@ pub struct Screening {
     steps: Vec<(Range<usize>, [f64; 2])>,
     /// Each stretch that has been shifted, even if it was withdrawn, with its true variance over the approximate one.
     measured: Vec<(Range<usize>, f64)>,
+    /// The faults from before a [crowd](together) was held out, and their cost. They return unless the crowd's cost less.
+    before_crowd: Option<(Faults, f64)>,
+    has_held_out_wild_rows: bool,
+    /// Each set of sensors that has been held out.
+    looks: Vec<Vec<usize>>,
+    /// The places of those that are still shifted for it, with the variance of their prediction.
+    apart: Vec<(Range<usize>, f64)>,
 }
 
 /// A stretch that may be faulty.
@@ -107,19 +118,22 @@ impl Screening {
     }
 
     /// Takes in a round, in which each of the [mended](Self::mended) `values` was `left_out`, or each [sound](Self::sound_rows) one.
-    /// Returns the state for the next round, if one is needed.
+    /// They have this `quadratic` form. Returns the state for the next round, if one is needed.
     /// Otherwise the prediction gets the column `flagged`: the length of the longest fault that each row is in.
     pub fn after(
         &self,
-        left_out: &mut Prediction,
+        (left_out, quadratic): (&mut Prediction, f64),
         (values, marked): (&[f64], &MarkedSites),
         model: &Model,
         limit: f64,
     ) -> Option<Self> {
         let series = Series::new(marked, model);
         if self.stage != Stage::Searching {
-            self.conclude(left_out, &series);
-            return None;
+            return self.after_last_round(left_out, &series, (values, model), limit);
+        }
+        let cost = self.cost(quadratic, limit);
+        if let Some((faults, _)) = self.before_crowd.clone().filter(|before| before.1 <= cost) {
+            return Some(Self { faults, before_crowd: None, ..self.clone() });
         }
         let mut evidence = Evidence::new(&series, (values, model), left_out, self);
         let measured = self.measured_after(&evidence);
@@ -142,21 +156,36 @@ impl Screening {
             !suspect.is_on_trial() || tried.len() <= TRIALS.1
         });
         tried.truncate(TRIALS.1);
-        let mut next = Self { rounds: self.rounds + 1, tried, steps: Vec::new(), measured, ..self.clone() };
+        let mut next = Self {
+            rounds: self.rounds + 1,
+            tried,
+            steps: Vec::new(),
+            measured,
+            before_crowd: None,
+            ..self.clone()
+        };
         chosen.iter().for_each(|suspect| next.shift(suspect, &evidence));
         next.withdrawn.extend(next.faults.extract_if(.., |fault| fault.1 == 0.0).map(|fault| fault.0));
-        if !chosen.is_empty()
-            && next.rounds < MOST_ROUNDS
+        next.apart.retain(|it| next.faults.iter().any(|fault| fault.0 == it.0));
+        if next.rounds < MOST_ROUNDS
             && next.faults.len() + next.measured.len() + next.withdrawn.len() <= MOST_FAULTS
         {
-            return Some(next);
+            if !chosen.is_empty() {
+                return self.without_crowd(&series, &chosen, (values, model), cost).or(Some(next));
+            } else if let Some(next) = next
+                .without_far_sensors(&evidence, (values, model), limit)
+                .or_else(|| next.without_wild_rows(&series, (values, model)))
+            {
+                return Some(next);
+            }
         }
         let is_far_off = |(&row, it): (&usize, Shifted)| {
             !it.is_faulty() && it.exceeds(2.0 * limit * left_out.variance[row].sqrt())
         };
         let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), series.rows.len()));
         let still_far_off = shifted.positions(is_far_off).collect();
-        Self { unsettled: chosen.len(), still_far_off, ..self.clone() }.after_search(left_out, &series)
+        Self { unsettled: chosen.len(), still_far_off, rounds: 0, ..self.clone() }
+            .after_search(left_out, &series)
     }
 
     /// The known faults that need another shift, and those that are no faults after all. These need the opposite of what they have.
@@ -205,7 +234,7 @@ impl Screening {
         let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), lengths.len()));
         for (place, (&row, it)) in shifted.enumerate() {
             if it.is_faulty() || self.still_far_off.binary_search(&place).is_ok() {
-                lengths[row] = it.longest as f64;
+                lengths[row] = it.longest.max(1) as f64;
             }
         }
         lengths

@@ -71,6 +71,12 @@ impl<'a> Series<'a> {
             && at(second.start) <= at((first.end + margin).min(own.end) - 1)
     }
 
+    /// The same for all places of one replicate and time.
+    pub fn moment_at(&self, place: usize) -> (u32, u64) {
+        let (replicate, time) = moment(self.marked, self.rows[place]);
+        (replicate, (time + 0.0).to_bits())
+    }
+
     /// The time since the place before, unless that is of another replicate.
     pub fn lag_before(&self, place: usize) -> Option<f64> {
         let [before, now] = [place - 1, place].map(|it| moment(self.marked, self.rows[it]));
