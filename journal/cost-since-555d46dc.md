@@ -1,0 +1,19 @@
+# What the fixes since 555d46dc cost the main job
+
+**Nothing that three runs can show.** Twelve analysts with 800,000 sites each shared 28 nodes of one thread, on 32 AMD EPYC cores that ran nothing else. The two release builds ran in turn.
+
+    bench/analysts.py --nodes 28 --sites 800000,800000,800000 --seed 90417 --warmup 30 --seconds 150 --drain 1 --verify 0
+
+| Run | Commit | Evaluations an hour | Idle | GB moved | Peak GB of a node | Median seconds until saved |
+|---|---|---|---|---|---|---|
+| 1 | 555d46dc | 792 | 7.7% | 11.7 | 3.19 | 156 |
+| | 1503f7b6 | 792 | 8.1% | 13.0 | 2.97 | 169 |
+| 2 | 555d46dc | 984 | 8.4% | 14.3 | 3.16 | 137 |
+| | 1503f7b6 | 1,008 | 8.0% | 15.3 | 3.21 | 122 |
+| 3 | 555d46dc | 984 | 7.8% | 14.7 | 3.62 | 133 |
+| | 1503f7b6 | 1,080 | 8.2% | 16.0 | 3.27 | 116 |
+
+Each run has only 33 to 45 answers, from the start of the fits, and each build's own runs differ by a quarter or more. So a cost of a few percent would not show.
+No evaluation needed a second attempt. The answers passed their own checks, but had no second opinion. Those that the window's end cut off were cancelled, 19 to 27 a run.
+
+What single fixes cost other work is in [their own files](bugs.md).
