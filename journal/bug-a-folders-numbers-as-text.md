@@ -13,3 +13,5 @@
 The trial itself was dropped. The one reader does not hand over the order of categories, nor integers beyond 2^53 to compute with. Python's formulas have both from a single file, and would lose them in silence.
 
 So `grade > "low"` went by the alphabet in R, and in Python's folders. The reader now refuses ordered categories within an expression (`tests/bugs/clients/ordered_categories_are_compared_as_text.py`). That refuses a sound `grade == "low"` too.
+
+The reader [has since learnt both](bug-categories-in-parquet.md), and now reads single files too.

@@ -13,5 +13,5 @@ Found by independent testing of those fixes, before their release. The cases are
 | R refuses `value ~ . - day` for its dates | A column that was taken out counted as a term | mended | `r_refuses_dates_that_a_formula_leaves_out` |
 | A screening calls a row sound that is 2,187 standard errors off | Its shifts mostly cancelled, and the rest was judged only against the largest of them | mended: a rest of twice the limit is flagged | `a_screening_calls_a_gross_row_sound` |
 | A map's own spares fill the disks, and its file is refused | Spares had no limit of their own | mended: they leave as much room as they take | `a_maps_own_spares_fill_the_disks_and_get_it_refused` |
-| Without `--step`, a period of half days leaves the clock if the data ends before that changes | The data's own times do not show which they follow | open, and no fix was tried | `a_period_leaves_the_clock_if_the_data_ends_before_it_changes` |
+| Without `--step`, a period of half days leaves the clock if the data ends before that changes | The data's own times do not show which they follow | mended: they follow the clock, as with `--step`. Times that part the days of UTC and not the local ones are refused where the two differ | `a_period_leaves_the_clock_if_the_data_ends_before_it_changes` |
 | On full disks whose ration is spent, a late copy of a refused POST takes effect | The refusal cannot be noted, and is given all the same | open, and no fix was tried | `on_full_disks_a_refused_request_takes_effect_later` |

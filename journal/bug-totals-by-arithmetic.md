@@ -9,8 +9,14 @@
 **Fix.** `crates/table/src/sums.rs` refuses a row whose coordinates and value are the sums or means of the rows above it in its file, or, for the first two rows, of those below. It keeps only running sums.
 The agreement must be one that chance gives once in 100,000 times, by the row's own digits. Among fewer than ten rows the coordinates count only if they lie far outside, since a plot's centre is the mean of its corners by design.
 Rows of one site are never judged, since a gap may have been filled with their mean. A seeded test draws 3,000 coarse grids and panels, and demands that none is refused.
-For what arithmetic cannot vouch for, two labels that each come once, and begin or end with the same word for a total, are subtotals. A coarsely rounded mean without a name still passes for a site.
+For what arithmetic cannot vouch for, two labels that each come once, and begin or end with the same word for a total, are subtotals.
 
-**Test.** `tests/bugs/clients/subtotals_in_other_spellings_are_fitted.py`, `tests/bugs/clients/a_row_of_sums_without_a_name_is_fitted.py`.
+Independent testing then found three more: the means of a large grid, subtotals before later rows, and `Min` and `Max` above an `SD`. A row that sums up all the rest of its file no longer counts as one try among all its rows.
+Subtotals also count if they name the group of the row above, and several statistics may have unknown ones among them.
+A value with fewer decimals than its column's is a rarer chance. With that, 930 of 1,000 seeded means of one decimal below 30 rows of three are found, and none of those tables is refused without its mean.
+
+A mean that is as coarse as its rows can have no fix. The open case draws random surveys until the last site of one is the rounded mean of the others, and so has a sound file with the very same bytes.
+
+**Test.** `tests/bugs/clients/a_mean_with_fewer_digits_than_its_rows_is_fitted.py`, `tests/bugs/clients/a_grids_row_of_means_is_fitted.py`, `tests/bugs/clients/subtotals_before_later_rows_are_fitted.py`, `tests/bugs/clients/rows_of_min_max_and_sd_are_fitted.py`, `tests/bugs/clients/subtotals_in_other_spellings_are_fitted.py`, `tests/bugs/clients/a_row_of_sums_without_a_name_is_fitted.py`.
 
 **Cost.** The shell reads a million rows of CSV in 1.1 to 1.7 s of CPU, against 0.8 to 1.0 s at 7ef64d60, in three alternating runs on a busy machine.

@@ -463,4 +463,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
 - [Uploads of one file spoiled each other behind a closed port](bug-twin-pushes.md)
 - [A small fault in a mixing moved an answer beyond its bound](bug-small-fault-in-a-mixing.md)
+- [Parquet's categories of numbers were a trend](bug-categories-in-parquet.md)
+- [Long serial numbers merged](bug-long-serial-numbers.md)
+- [R added minutes as hours](bug-minutes-as-hours.md)
+- [Formulas compared dates as text](bug-dates-compared-as-text.md)
+- [Dots, subtracted columns and crossings in formulas](bug-dots-and-crossings.md)
+- [A fit was applied to data in other units](bug-fits-on-unlike-data.md)
+- [R could not write the night when summer time ends](bug-an-hour-twice-in-a-raster.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

@@ -87,3 +87,9 @@ The others stay where they were, and follow a refusal's advice (`advised`). Thre
 - `r_fits_empty_cells_after_a_step_in_terra` is impossible to mend, and now demands that the layer's range is printed.
 - `a_northing_first_under_another_name_mirrors_a_map` gives roles for its column called `north` that holds the x, since a false name is believed.
 - `coordinates_named_north_first_mirror_a_map` expects a refusal for `northing, easting` without roles, and an answer for any columns that hold a geometry's own x and y.
+
+## Layers that their file vouches for
+
+A plain `open_rasterio` or `open_dataset` is no longer refused in Python (`originals.py`). The reader opens the same cells of the file that the layer names. If every number is the file's true one, and every nodata is a gap there, nothing was computed on it.
+That is a proof and no reconstruction: one other cell, and the layer is refused as before. It costs a second reading of those cells.
+After arithmetic the refusal must stay, since `layer * 3.6` looks the same whether or not its invalid cells were masked first. R is unchanged.

@@ -60,9 +60,8 @@ def test_unused_columns_take_no_memory(interface, tables, cluster, run, r_librar
         assert f"{loglik:.12f}"[:9] in printed
         return 1024 * int(printed.split()[-1])
 
-    # The parts that the shell has in flight take about 100 MB, however long the file is.
     growth = peak(long) - peak(short)
-    assert growth < (150e6 if interface == "shell" else 100e6)
+    assert growth < 100e6
 
 
 def test_r_sends_each_file_once(tables, cluster, run, r_library):

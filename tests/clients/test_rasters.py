@@ -231,7 +231,9 @@ AFTER_NODATA = {
 
 IMAGES = {
     **{
-        f"nodata {file.nodata:g} in {file.kind}, {what}": Case(file, variables, step)
+        f"nodata {file.nodata:g} in {file.kind}, {what}": Case(
+            file, variables, step, is_right="plainly" if what in ("untouched", "thinned") else None
+        )
         for file in (ZERO, BYTES, SIGNED, FLOATS)
         for what, step in AFTER_NODATA.items()
     },
@@ -370,7 +372,9 @@ BANDS = {
 NETCDF = {
     "only a fill and a scale": Case(NetCDF("i2", PACKED, -9999), load_dataset, west, is_right="plainly"),
     **{
-        f"a valid range of {kind}, {what}": Case(file, load_dataset, step, is_right="vouched")
+        f"a valid range of {kind}, {what}": Case(
+            file, load_dataset, step, is_right="plainly" if step is unchanged else "vouched"
+        )
         for kind, file in {"floats": RANGED, "packed cells": NetCDF("i2", PACKED_RANGE)}.items()
         for what, step in {
             "untouched": unchanged,

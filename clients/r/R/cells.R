@@ -30,12 +30,16 @@ uses_of_marks <- function(marks) {
 }
 
 # The data, with numbers, moments or labels in the columns that are used.
-read_data <- function(data, uses, ...) {
+read_data <- function(data, uses, ..., formulas = list()) {
   wanted <- wanted_of_data(uses)
-  read_columns(data, wanted, ..., finish = function(column, found, name) {
-    if ("operand" %in% wanted[[name]]$uses) refuse_several_offsets(column, name)
-    of_data(column, found, wanted[[name]]$uses)
+  dated <- character()
+  data <- read_columns(data, wanted, ..., finish = function(column, found, name) {
+    own <- wanted[[name]]$uses
+    if ("operand" %in% own) refuse_several_offsets(column, name)
+    if ("operand" %in% own && is.character(column) && isTRUE(found[["dated"]])) dated <<- c(dated, name)
+    as_declared(of_data(column, found, own), found, own, name)
   })
+  with_meant_dates(data, dated, formulas)
 }
 
 wanted_of_data <- function(uses) {
@@ -67,9 +71,9 @@ wanted_of_new_sites <- function(data, uses, learnt) {
 read_evident <- function(data, names, ...) {
   names <- Filter(function(name) inherits(data[[name]], c("cholla_unread", "cholla_cells")), names)
   read_columns(data, wanted_as_evident(names), ..., finish = function(column, found, name) {
-    if (isTRUE(found$verbatim)) return(as_cells(replace(column, column == "", NA)))
+    if (isTRUE(found$verbatim)) return(as_declared(as_cells(replace(column, column == "", NA)), found, "evident", name))
     if (found$storage == "untyped" && identical(found$spelt_as, "truths")) return(values_of(found))
-    if (found$holds == "numbers" && found$storage == "exact") like(column, 0L) else column
+    as_declared(if (found$holds == "numbers" && found$storage == "exact") like(column, 0L) else column, found, "evident", name)
   })
 }
 
@@ -90,7 +94,8 @@ read_columns <- function(data, wanted, ..., finish) {
     is_text <- is.factor(column) || is.character(column)
     is_open <- is.numeric(column) || inherits(column, c("cholla_unread", "cholla_cells")) || is_text && !all(uses == "operand")
     if (length(parts) == 1 && !(is_open && length(column) == nrow(data))) next
-    if (is.factor(column) && any(uses %in% c("term", "operand"))) uses <- "factor"
+    is_ordered <- name %in% attr(column, "file")$ordered && "operand" %in% uses
+    if (is_ordered || is.factor(column) && any(uses %in% c("term", "operand"))) uses <- "factor"
     asked[[name]] <- as_asked(parts, uses, wanted[[name]]$dated)
   }
   found <- stats::setNames(ask_columns(data, asked, ...), names(asked))
@@ -138,15 +143,21 @@ of_data <- function(column, found, uses) {
     return(if (any(uses %in% LABELS) && !"operand" %in% uses) column else widened(column))
   }
   if (is.null(found) || found$storage == "text") return(column)
-  if (any(found$spelt_as %in% c("truths", "integers", if ("levels" %in% uses || found$are_numbers) "numbers"))) return(values_of(found))
+  if (any(found$spelt_as %in% c("truths", "integers", if ("levels" %in% uses || found$are_numbers) "numbers"))) {
+    return(with_all_digits(values_of(found)))
+  }
   has_numbers <- grepl("^[+-]?[0-9.]", found$spellings[[1]])
   if ("factor" %in% uses && has_numbers) factor(column, from_utf8(found$spellings)) else column
 }
 
-# factor() tells numbers apart by 15 digits.
-with_all_digits <- function(labels) {
-  is_long <- is.double(labels) && !is.object(labels) && any(abs(labels) >= 1e15, na.rm = TRUE)
-  if (is_long) ifelse(is.na(labels), NA, exact(labels)) else labels
+# A file's categories are a factor even if they are numbers, and are compared in any order that they have.
+as_declared <- function(column, found, uses, name) {
+  if (identical(found[["declared"]], "ordered") && "operand" %in% uses) {
+    if (is.null(found$categories)) invalid("`", name, "` has ordered categories, but no one order of them is stored; give the table as a frame")
+    return(ordered(column, from_utf8(found$categories)))
+  }
+  is_factor <- identical(found[["declared"]], "categories") && any(c("term", "evident") %in% uses) && !identical(found$storage, "text")
+  if (is_factor) factor(with_all_digits(unclass(column))) else column
 }
 
 of_new_sites <- function(column, found, name, uses, learnt) {
@@ -185,7 +196,9 @@ in_zone_of <- function(learnt, moments, found, name) {
 in_units_of <- function(learnt, column, name) {
   kind <- intersect(class(learnt), c("Date", "POSIXct", "difftime", "units"))[1]
   if (is.na(kind) || kind == "units" && !inherits(column, kind)) return(column)
+  if (inherits(learnt, "cholla_moments") && inherits(column, "Date")) column <- as_times(column, name, TRUE, zone_of(learnt))
   if (!inherits(column, kind)) invalid("the data has `", name, "` as ", kind, ", so the new sites need that too")
+  if (inherits(learnt, "cholla_moments")) column <- as_compared(column)
   switch(kind, Date = column, POSIXct = `attr<-`(column, "tzone", attr(learnt, "tzone")), refusing(`units<-`(column, units(learnt))))
 }
 
@@ -222,22 +235,6 @@ like <- function(column, learnt) {
 
 # A product of R's integers is NA from 2^31 on, and its row would be dropped.
 widened <- function(column) if (is.integer(column) && !is.object(column)) column + 0 else column
-
-# R takes the bits of a 64-bit integer for those of a double, and the package bit64 may not be loaded. So they are read here.
-# Labels that a double cannot hold become text.
-of_integer64 <- function(column, is_label = FALSE) {
-  if (!inherits(column, "integer64")) return(column)
-  bytes <- writeBin(as.vector(unclass(column)), raw(), endian = "little")
-  parts <- matrix(readBin(bytes, "integer", length(bytes) / 2, size = 2, signed = FALSE, endian = "little"), 4)
-  low <- parts[1, ] + 2^16 * parts[2, ]
-  high <- parts[3, ] + 2^16 * parts[4, ] - 2^32 * (parts[4, ] >= 2^15)
-  numbers <- replace(2^32 * high + low, high == -2^31 & low == 0, NA)
-  if (!is_label || all(abs(numbers) < 2^53, na.rm = TRUE)) return(like(numbers, 0L))
-  # 2^32 is 4294 million and 967296.
-  rest <- sign(numbers) * (967296 * high + low)
-  digits <- sprintf("%.0f%06.0f", sign(numbers) * 4294 * high + rest %/% 1e6, rest %% 1e6)
-  replace(paste0(ifelse(numbers < 0, "-", ""), sub("^[-0]+(.)", "\\1", digits)), is.na(numbers), NA)
-}
 
 # Names the first wrong cell, if there is one. Rows count from 1 below the header.
 refuse_cell <- function(column, name, is_wrong, ...) {

@@ -44,7 +44,8 @@ refuse_other_units <- function(time, data, outside) {
   lapply(Filter(is.call, sides), refuse_other_units, data, outside)
   columns <- lapply(sides, function(side) intersect(all.vars(side), names(data)))
   if (!deparse1(time[[1]]) %in% c("+", "-") || sum(lengths(unique(columns)) > 0) < 2) return()
-  if (!shows_units(sides, lapply(sides, eval, data, outside), is_call_to(time, "-"))) {
+  values <- lapply(sides, eval, data, outside)
+  if (!shows_units(sides, values, is_call_to(time, "-")) || belies_its_names(sides, values)) {
     invalid("`time` takes a date and a time of day, and ", deparse1(time), " may mix units; put any arithmetic in I()")
   }
 }
@@ -56,6 +57,30 @@ shows_units <- function(sides, values, is_difference) {
   if (all(are_bare)) return(is_difference || !all(factors %in% 1))
   units <- if (inherits(values[!are_bare][[1]], "Date")) 1 / c(24, 48, 1440, 86400, 1 / 7) else c(60, 1800, 3600, 86400)
   all(signif(factors, 12) %in% signif(units, 12))
+}
+
+# The seconds in the unit that a column's name states.
+UNITS_BY_NAME <- c("^(hour|hr)s?$|^hh$" = 3600, "^min(ute)?s?$" = 60, "^sec(ond)?s?$" = 1)
+
+# Whether a column such as `minute` is added in another unit than its own, as in `date + minute / 24`.
+belies_its_names <- function(sides, values) {
+  are_bare <- vapply(values, is.numeric, NA)
+  # How many seconds each part takes a step of the sum for.
+  steps <- unlist(lapply(values, function(it) if (inherits(it, "Date")) 86400 else if (inherits(it, "POSIXt")) 1))
+  for (side in sides[are_bare]) for (name in all.vars(side)) {
+    unit <- UNITS_BY_NAME[vapply(names(UNITS_BY_NAME), grepl, NA, tolower(name))]
+    steps <- c(steps, unit / abs(slope_in(side, name)))
+  }
+  length(unique(signif(steps[is.finite(steps)], 12))) > 1
+}
+
+# By how much an expression grows with a column, if it does so only by plain arithmetic. Otherwise NA.
+slope_in <- function(expression, name) {
+  alone <- function(part) {
+    if (!is.call(part) || !length(all.vars(part))) return(part)
+    if (name %in% all.vars(part)) as.call(c(part[[1]], lapply(as.list(part)[-1], alone))) else quote(.other)
+  }
+  tryCatch(as.double(eval(stats::D(alone(expression), name), baseenv())), error = function(...) NA)
 }
 
 # The number by which an expression multiplies the rest of itself: 1 / 24 for `(hour - 1) / 24`.

@@ -84,13 +84,14 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
     level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
+  refuse_other_owners(c(optimize$fixed, optimize$test), model)
   # Only cholla_delete() ends it.
   loan <- new_loan()
   fit <- naming_own_rows(model, follow(cluster, start_fit(cluster, model, optimize, loan), progress))
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
-  structure(class = "cholla", list(
+  note_owners(structure(class = "cholla", list(
     call = without_token(with_effects_apart(match.call(), split), cluster), terms = model$terms, na.action = model$na.action, spatial = model,
     domains = stats::setNames(covariance$parameters, covariance$names)[names(fit$parameters)],
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
@@ -99,7 +100,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
     surplus = fit[["surplus"]], evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster),
     had_random_term = split$had_term, loan = loan, memo = new.env(parent = emptyenv())
-  ))
+  )))
 }
 
 #' Remove a fit from its cluster

@@ -59,6 +59,10 @@ read_marks <- function(marks, data, dated = NULL, zone = NULL) {
   read <- function(mark, role) {
     column <- eval(mark[[2]], data, environment(mark))
     if (is.function(column) || length(column) != nrow(data)) invalid("`", role, "` needs a value for each row, from ", deparse1(mark))
+    if (role %in% c("replicate", "effects", "nugget_by")) {
+      oldClass(column) <- setdiff(oldClass(column), "AsIs")
+      refuse_rounded(column <- of_integer64(column, TRUE), deparse1(mark[[2]]))
+    }
     if (role == "time" && is.null(dated)) refuse_other_units(mark[[2]], data, environment(mark))
     if (role == "time") as_times(column, deparse1(mark[[2]]), dated, zone) else column
   }

@@ -90,7 +90,7 @@ report <- function(fit, parameters, print_mean, digits) {
 #' @export
 coef.cholla <- function(object, which = c("mean", "covariance"), ...) {
   chkDots(...)
-  switch(match.arg(which), mean = object$coefficients, covariance = object$parameters)
+  switch(match.arg(which), mean = object$coefficients, covariance = note_owners(object)$parameters)
 }
 
 #' @rdname summary.cholla

@@ -13,7 +13,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   use_reader(cluster, reading)
   if (is.character(coords) && is.null(names(coords))) coords <- stats::reformulate(sprintf("`%s`", coords), env = baseenv())
   formula <- stats::as.formula(formula)
-  uses_of <- function(data) c(uses_of_terms(formula, data, "term"), uses_of_marks(with_clock(marks, names(data))))
+  uses_of <- function(data) c(uses_of_terms(without_subtracted(formula, data), data, "term"), uses_of_marks(with_clock(marks, names(data))))
   source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords), function(header) {
     sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
     foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header))))
@@ -21,12 +21,17 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   source$frame[intersect(names(fitted[["constants"]]), names(source$frame))] <- NULL
   marks <- with_clock(marks, names(source$frame))
   located <- locate(source, coords, geographic, crs, formula, marks)
+  formula <- without_subtracted(formula, located$data)
   uses <- uses_of(located$data)
+  for (it in if (length(fitted)) c(formula, located$coords, marks)) {
+    parts <- if (length(it) == 3 || identical(it, located$coords)) variables_of(stats::terms(it, data = located$data)) else list(it[[2]])
+    lapply(parts, refuse_outside_rows, list(data = located$data, env = environment(it)))
+  }
   check_layers(source, names(uses))
   refuse_unused_dimensions(source, c(names(uses), all.vars(located$coords)))
-  in_terms <- names(uses) %in% all.vars(str2expression(labels(stats::terms(formula, data = located$data))))
-  located$data <- with_dates_as_labels(located$data, uses[source$is_file | in_terms], source$is_file, fitted[["learnt"]])
-  located$data <- with_spelt_integers(read_data(located$data, uses), located$data, formula)
+  located$data <- with_dates_as_labels(located$data, uses, source$is_file, fitted[["learnt"]])
+  located$data <- with_spelt_integers(read_data(located$data, uses, formulas = c(mean = formula, marks)), located$data, formula)
+  for (it in c(formula, marks)) refuse_lost_digits(it, located$data, environment(it))
   sites <- screened(located$sites, located$geographic, located$data[intersect(all.vars(formula[[2]]), names(located$data))])
   stacked <- if (has_pollutants(formula)) stack_pollutants(formula, located$data, marks)
   if (length(stacked)) {

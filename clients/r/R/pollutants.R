@@ -61,15 +61,8 @@ unstacked <- function(model) {
 
 further_terms <- function(terms) c(if (attr(terms, "intercept")) "pollutant", sprintf("%s:pollutant", labels(terms)))
 
-# Those terms for a formula. Their labels lack brackets, so `soil == "clay":pollutant` cannot be parsed again.
-further_calls <- function(terms) {
-  variables <- as.list(attr(terms, "variables"))[-1]
-  crossed <- function(nth) {
-    parts <- c(variables[attr(terms, "factors")[, nth] > 0], quote(pollutant))
-    Reduce(function(left, right) call(":", left, right), parts)
-  }
-  c(if (attr(terms, "intercept")) quote(pollutant), lapply(seq_along(labels(terms)), crossed))
-}
+# Those terms for a formula.
+further_calls <- function(terms) c(if (attr(terms, "intercept")) quote(pollutant), term_calls(terms, quote(pollutant)))
 
 # The columns of the mean. The second of a `pair` of pollutants gets each of the first one's again.
 # R's own coding of those interactions would depend on the order of the terms.

@@ -68,6 +68,7 @@ read_table <- function(paths, expected, foresee, is_several = FALSE) {
   starts <- lapply(file$paths, function(path) if (file.size(path) <= START_BYTES) path else function() start_of(path))
   header <- tryCatch(ask_file(file, list(), starts), cholla_invalid_input = function(...) ask_file(file, list()))
   names <- from_utf8(header$header)
+  file$ordered <- names[vapply(header$declared, identical, NA, "ordered")]
   for (name in if (length(header$undecoded)) setdiff(expected, names)) {
     invalid("no column is named `", name, "`; ", header$undecoded)
   }

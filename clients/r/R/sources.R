@@ -92,11 +92,15 @@ with_dates_as_labels <- function(data, uses, is_file, learnt) {
     if (!is_file && is.null(learnt[[name]]) || "operand" %in% uses[names(uses) == name]) {
       invalid("the dates `", name, "` may be levels or a trend; write that term as factor(", name, ") or as.numeric(", name, ")")
     }
-    labels <- as.character(data[[name]])
-    # A clock shows an hour twice when summer time ends.
-    data[[name]] <- if (identical(duplicated(labels), duplicated(data[[name]]))) labels else with_offsets(data[[name]])
+    data[[name]] <- moments_as_labels(data[[name]])
   }
   data
+}
+
+# A clock shows an hour twice when summer time ends.
+moments_as_labels <- function(moments) {
+  labels <- as.character(moments)
+  if (identical(duplicated(labels), duplicated(moments))) labels else with_offsets(moments)
 }
 
 #' @rdname cholla_read
@@ -135,6 +139,7 @@ layer_rows <- function(prediction) {
   keys <- as.data.frame(prediction)[seq_len(match("mean", names(prediction)) - 1)][-(1:2)]
   keys <- keys[vapply(keys, function(key) length(unique(stats::na.omit(key))) > 1, NA)]
   if (!length(keys)) return(list(seq_len(nrow(prediction))))
+  keys[] <- lapply(keys, function(key) if (inherits(key, "POSIXt")) stats::reorder(moments_as_labels(key), as.double(key)) else key)
   named <- Map(function(name, key) `levels<-`(factor(key), paste0("_", name, "_", levels(factor(key)))), names(keys), keys)
   split(seq_len(nrow(prediction)), named, drop = TRUE, sep = "", lex.order = TRUE)
 }

@@ -113,7 +113,7 @@ deal_folds <- function(sites, folds, groups, blocks) {
   if (is.null(groups)) groups <- seq_len(nrow(sites))
   if (sum(dim(groups) > 1) > 1) invalid("`groups` must be a vector in the order of the rows; for a raster, take terra::values()")
   if (length(groups) != nrow(sites)) invalid("`groups` must have a label for each of the ", nrow(sites), " rows that were fitted")
-  groups <- of_integer64(groups, TRUE)
+  refuse_rounded(groups <- of_integer64(groups, TRUE), "groups")
   units <- match(groups, unique(groups))
   count <- min(if (is.null(folds)) USUAL_FOLDS else folds, max(units))
   if (count < 2) invalid("all rows would be held out together; use more folds, or smaller blocks")
@@ -212,7 +212,8 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
 
 # The regions of some `sites` as a factor, with the weights, which sites are `inside` a region, and each region's total weight.
 region_members <- function(regions, weights, sites, is_predicted) {
-  regions <- with_all_digits(of_integer64(by_site(regions, sites), TRUE))
+  refuse_rounded(regions <- of_integer64(by_site(regions, sites), TRUE), "regions")
+  regions <- with_all_digits(regions)
   weights <- of_integer64(by_site(weights, sites))
   if (length(regions) != length(is_predicted) || !length(weights) %in% c(1, length(is_predicted))) invalid("give a region and a weight for each site")
   weights <- rep_len(weights, length(is_predicted))

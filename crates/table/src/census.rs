@@ -59,7 +59,7 @@ pub struct Calendar {
 }
 
 pub struct Census<'a> {
-    pub wanted: &'a Wanted,
+    pub wanted: Cow<'a, Wanted>,
     pub storage: Storage,
     /// Its place in a part, and that of its clock.
     column: usize,
@@ -99,7 +99,7 @@ pub struct Census<'a> {
 
 impl<'a> Census<'a> {
     pub fn new(
-        wanted: &'a Wanted,
+        wanted: Cow<'a, Wanted>,
         storage: Storage,
         places: (usize, Option<usize>),
         dates: Option<Dates>,
@@ -110,7 +110,6 @@ impl<'a> Census<'a> {
             || may_be_labels && storage == Storage::Text
             || is_evident && storage != Storage::Rounded;
         Self {
-            wanted,
             storage,
             column: places.0,
             clock: places.1,
@@ -133,6 +132,7 @@ impl<'a> Census<'a> {
             calendar: Calendar::default(),
             latest: Vec::new(),
             latest_spellings: Vec::new(),
+            wanted,
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use crate::Use;
 use crate::error::Sighting;
-use crate::strays::{Ends, Stray};
+use crate::strays::{Ends, SCALED, Stray, scaled_code_near};
 
 /// Numbers are counted in bins of half an octave, from 1 to 2^128, for each sign.
 const BINS: usize = 256;
@@ -77,6 +77,8 @@ pub struct Spread {
     close: Vec<u32>,
     /// Of those that are as close below [`LAST_BYTE`].
     below_last_byte: u64,
+    /// Of those that are, or are as close short of, each of the [`SCALED`] codes.
+    near_scaled: [u64; SCALED.len()],
     ends: Ends,
     /// How often each code came, and where it first did.
     codes: BTreeMap<u64, (u64, Sighting)>,
@@ -88,6 +90,7 @@ impl Default for Spread {
             counts: vec![0; 2 * BINS],
             close: vec![0; 2 * BINS],
             below_last_byte: 0,
+            near_scaled: [0; SCALED.len()],
             ends: Ends::default(),
             codes: BTreeMap::new(),
         }
@@ -107,6 +110,9 @@ impl Spread {
         }
         self.counts[bin] += 1;
         self.below_last_byte += u64::from(((1.0 - CLOSE) * LAST_BYTE..LAST_BYTE).contains(&number));
+        if let Some(code) = scaled_code_near(number, CLOSE) {
+            self.near_scaled[code] += 1;
+        }
         self.ends.add(number, sighting);
     }
 
@@ -152,7 +158,17 @@ impl Spread {
                 || (is_measured || is_term) && self.ends_bytes(it, is_measured)
                 || (is_measured || is_term) && is_like_a_code && self.dwarfs_all(it)
         });
-        negatives.chain(ends).map(|it| Apart { seen: &it.seen, count: it.count, is_usual: false })
+        let scaled = self.ends.scaled().filter(move |it| {
+            let near = scaled_code_near(it.number, CLOSE).map_or(0, |code| self.near_scaled[code]);
+            // A station's covariate may well be 25.5 in all its rows.
+            let is_doubted = is_measured || is_term && ![2.55, 25.5].contains(&(it.number as f32));
+            is_doubted && it.count > 4 + 2 * near.saturating_sub(it.count)
+        });
+        negatives.chain(ends).chain(scaled).map(|it| Apart {
+            seen: &it.seen,
+            count: it.count,
+            is_usual: false,
+        })
     }
 
     /// The tail of true numbers would have passed through 0 and 1, and through other negative numbers on its way to this one.

@@ -100,6 +100,14 @@ impl Levels {
         places.iter().zip(alike).positions(|(place, alike)| place.is_none() && alike.is_some()).collect()
     }
 
+    /// Whether each is a date, in some order of day and month.
+    pub(crate) fn are_dates(&self, options: &Options) -> bool {
+        let orders = moments::orders(options.dates);
+        let is_date =
+            |label: &String| orders.iter().any(|&order| moments::parse(label, order, true).is_some());
+        !self.are_numbers && !self.spellings.is_empty() && self.spellings.iter().all(is_date)
+    }
+
     /// What each is worth, if they are all numbers that doubles tell apart.
     pub fn values(&self) -> Option<Vec<f64>> {
         let value = |label: &String| label.parse().ok().filter(|number: &f64| number.abs() < INEXACT);

@@ -28,6 +28,19 @@ pub enum Storage {
     Untyped,
 }
 
+/// What a file says of a column's meaning, beyond its [`Storage`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Declared {
+    Truths,
+    /// Dates, with any time of day.
+    Moments,
+    /// They are a factor, even if they are numbers.
+    Categories,
+    /// Categories of text that rank otherwise than by the alphabet, or may do so.
+    Ordered,
+}
+
 /// A column's name and type.
 #[derive(Clone, Debug)]
 pub(crate) struct Heading {
@@ -35,6 +48,7 @@ pub(crate) struct Heading {
     pub storage: Storage,
     /// See [`Clock::zone`](crate::Clock::zone).
     pub zone: Option<String>,
+    pub declared: Option<Declared>,
 }
 
 /// One column of a part.

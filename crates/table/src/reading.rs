@@ -1,5 +1,6 @@
 //! The two passes over a table.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 use std::sync::mpsc::sync_channel;
 use std::sync::{Arc, OnceLock};
@@ -14,7 +15,7 @@ use crate::census::Census;
 use crate::error::{Place, Spot, listed, refused};
 use crate::formats::{Format, Skipped, many};
 use crate::meaning::{Column, Conversion, Setting, changed};
-use crate::part::{Heading, Part};
+use crate::part::{Declared, Heading, Part};
 use crate::sites::{Degrees, Origin};
 use crate::source::Cursor;
 use crate::sums::Sums;
@@ -45,6 +46,7 @@ pub struct Table {
     names: Vec<String>,
     storages: Vec<Storage>,
     zones: Vec<Option<String>>,
+    pub(crate) declared: Vec<Option<Declared>>,
     pub(crate) options: Options,
     interface: Interface,
     gaps: Gaps,
@@ -94,8 +96,8 @@ impl Table {
         interface: Interface,
         allowance: Allowance,
     ) -> Self {
-        let (mut names, storages, zones): (Vec<String>, _, _) =
-            header.into_iter().map(|it| (it.name, it.storage, it.zone)).multiunzip();
+        let (mut names, storages, zones, declared): (Vec<String>, _, _, _) =
+            header.into_iter().map(|it| (it.name, it.storage, it.zone, it.declared)).multiunzip();
         let alike = (0..names.len()).into_group_map_by(|&place| folded(&tidied(&names[place])));
         for name in expected {
             if let Some(&[place]) = alike.get(&folded(&tidied(name))).map(Vec::as_slice)
@@ -109,6 +111,7 @@ impl Table {
             names,
             storages,
             zones,
+            declared,
             skipped: OnceLock::new(),
             gaps: Gaps::new(&options),
             options,
@@ -142,7 +145,7 @@ impl Table {
         choice.resolve(&self.names, self.interface)
     }
 
-    fn find(&self, name: &str) -> Result<usize> {
+    pub(crate) fn find(&self, name: &str) -> Result<usize> {
         let column = self.interface.column(name);
         match self.names.iter().positions(|it| it == name).at_most_one() {
             Ok(Some(place)) => Ok(place),
@@ -208,7 +211,6 @@ impl Table {
                 self.interface.column(&unused.name)
             )));
         }
-        self.refuse_lost_types(request)?;
         let reading = self.survey_once(request, &vec![false; request.columns.len()], note)?;
         let lacks_spellings =
             |(census, holds): (&Census, &Holds)| census.has_overflowed && matches!(holds, Holds::Labels(_));
@@ -216,24 +218,54 @@ impl Table {
         if thorough.contains(&true) { self.survey_once(request, &thorough, &mut |_| ()) } else { Ok(reading) }
     }
 
-    /// Fails if a column's use depends on something of its type that the reader cannot hand over.
-    fn refuse_lost_types(&self, request: &Request) -> Result<()> {
-        let ordered: HashSet<_> =
-            self.format.ordered_columns().iter().map(|it| folded(&tidied(it))).collect();
-        for wanted in &request.columns {
-            let (column, declare) = (self.interface.column(&wanted.name), self.interface.declare_factor());
-            let may_be_codes = matches!(&self.format, Format::Many(many) if many.may_be_codes(&wanted.name));
-            if may_be_codes && wanted.uses == [Use::Term] {
+    /// A term is a factor if the file has it as categories. Fails if a column's type leaves its uses in doubt.
+    fn as_declared<'a>(&self, wanted: &'a Wanted) -> Result<Cow<'a, Wanted>> {
+        let (place, declare) = (self.find(&wanted.name)?, self.interface.declare_factor());
+        let (column, declared) = (self.interface.column(&wanted.name), self.declared[place]);
+        let in_many = |is: fn(&many::Many, &str) -> bool| matches!(&self.format, Format::Many(it) if is(it, &wanted.name));
+        let is_computed_with = wanted.uses.iter().any(|it| *it != Use::Term && !Use::LABELS.contains(it));
+        if declared == Some(Declared::Ordered) && wanted.has(&[Use::Operand]) {
+            Err(refused(format!(
+                "{column} has ordered categories, which a formula would compare as text; give the table as a frame, or {declare}"
+            )))
+        } else if declared < Some(Declared::Categories) || !wanted.has(&[Use::Term]) {
+            if in_many(many::Many::may_be_codes) && wanted.uses == [Use::Term] {
                 return Err(refused(format!(
                     "the folders' names give {column} leading zeros, so it may hold codes or numbers; drop the zeros, or {declare}"
                 )));
-            } else if wanted.has(&[Use::Operand]) && ordered.contains(&folded(&tidied(&wanted.name))) {
-                return Err(refused(format!(
-                    "{column} has ordered categories, which a formula would compare as text; give the table as a frame, or {declare}"
-                )));
             }
+            Ok(Cow::Borrowed(wanted))
+        } else if in_many(many::Many::is_ever_plain) {
+            Err(refused(format!(
+                "only some files have {column} as categories; write all the files alike, or {declare}"
+            )))
+        } else if !is_computed_with {
+            let uses = wanted.uses.iter().map(|&it| if it == Use::Term { Use::Factor } else { it }).collect();
+            Ok(Cow::Owned(Wanted { uses, ..wanted.clone() }))
+        } else if self.storages[place] == Storage::Text {
+            Ok(Cow::Borrowed(wanted))
+        } else {
+            Err(refused(format!(
+                "{column} has categories, but the model also takes it for numbers; write it as plain numbers, or {declare}"
+            )))
         }
-        Ok(())
+    }
+
+    /// The categories of the column at a `place`, if the table keeps one order of them that has all these `labels`.
+    pub(crate) fn categories(&self, place: usize, labels: &[String]) -> Result<Option<Vec<String>>> {
+        if self.declared[place] < Some(Declared::Categories) || self.storages[place] != Storage::Text {
+            return Ok(None);
+        }
+        let lists = self.format.categories(place)?;
+        let has_all = |all: &&Vec<String>| {
+            let known: HashSet<_> = all.iter().collect();
+            let follows = |list: &Vec<String>| {
+                let mut rest = all.iter();
+                list.iter().all(|label| rest.any(|it| it == label))
+            };
+            lists.iter().all(follows) && labels.iter().all(|label| known.contains(label))
+        };
+        Ok(lists.iter().max_by_key(|list| list.len()).filter(has_all).cloned())
     }
 
     fn survey_once<'a>(&'a self, request: &'a Request, thorough: &[bool], note: Note) -> Result<Reading<'a>> {
@@ -241,7 +273,8 @@ impl Table {
         for (wanted, &is_thorough) in request.columns.iter().zip(thorough) {
             let mut in_part = |name: &String| self.find(name).map(|place| places.insert_full(place).0);
             let own = (in_part(&wanted.name)?, wanted.clock.as_ref().map(in_part).transpose()?);
-            let census = Census::new(wanted, self.storage(&wanted.name)?, own, self.options.dates);
+            let census =
+                Census::new(self.as_declared(wanted)?, self.storage(&wanted.name)?, own, self.options.dates);
             censuses.push(if is_thorough { census.thorough() } else { census });
         }
         let places = Vec::from_iter(places);
@@ -288,7 +321,7 @@ impl Table {
         let is_settled = self.gaps.has_origin || self.gaps.others_are_meant || request.of_new_sites;
         if let Some(found) = origin.apart(geographic).filter(|_| !is_settled) {
             return Err(refused(format!("{found}; {}", self.interface.gap_or_meant(&self.options, ORIGIN))));
-        } else if let Some(place) = sums.found {
+        } else if let Some(place) = sums.finish() {
             return Err(refused(format!(
                 "{place} holds the sums or the means of the rows next to it; remove it, or move it elsewhere if it is a measurement"
             )));
@@ -347,6 +380,11 @@ pub struct Reading<'a> {
 }
 
 impl Reading<'_> {
+    /// Whether a column holds numbers, of which some were written with more digits before the point than a double keeps.
+    pub(crate) fn has_long_numbers(&self, column: usize) -> bool {
+        matches!(self.columns[column], Holds::Numbers { .. }) && self.censuses[column].has_long_serial
+    }
+
     /// The second pass. It hands over the wanted columns, a few thousand rows at a time.
     pub fn parts(&self, mut visit: impl FnMut(Vec<Vec<f64>>) -> Result<()> + Send) -> Result<()> {
         let (gaps, mut rows) = (&self.table.gaps, 0);

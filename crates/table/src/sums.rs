@@ -18,6 +18,12 @@ const GRID_SLACK: f64 = 0.02;
 const CENTRAL: f64 = 0.1;
 /// So many first rows may sum up those below them: a grand total, and the first group's.
 const HEADS: usize = 2;
+/// Any row of a run has its chance to agree. One that sums up all the rest of its file counts as one of so many.
+const AT_AN_END: f64 = 4.0;
+/// The digits of so many numbers are looked at, to learn how a column is rounded.
+const SAMPLE: f64 = 200.0;
+/// The reciprocals of the units that a summary may be rounded to more coarsely than its rows.
+const SCALES: [f64; 4] = [1.0, 10.0, 100.0, 1000.0];
 
 /// The numbers of one column in some consecutive rows.
 #[derive(Clone, Copy)]
@@ -29,6 +35,8 @@ struct Run {
     last: f64,
     /// The least change from one number to the next. On a grid, all are whole steps apart.
     step: f64,
+    /// How many of the [`SAMPLE`] are whole at each of the [`SCALES`].
+    coarse: [u8; SCALES.len()],
 }
 
 impl Run {
@@ -39,12 +47,18 @@ impl Run {
         most: f64::NEG_INFINITY,
         last: f64::INFINITY,
         step: f64::INFINITY,
+        coarse: [0; SCALES.len()],
     };
 
     fn add(&mut self, number: f64) {
         if number.is_finite() {
             (self.count, self.sum) = (self.count + 1.0, self.sum + number);
             (self.least, self.most) = (self.least.min(number), self.most.max(number));
+            if self.count <= SAMPLE {
+                for (count, scale) in self.coarse.iter_mut().zip(SCALES) {
+                    *count += u8::from(is_whole(number * scale));
+                }
+            }
             if number != self.last {
                 (self.step, self.last) = (self.step.min((number - self.last).abs()), number);
             }
@@ -57,6 +71,15 @@ impl Run {
 
     fn is_far_from(&self, number: f64) -> bool {
         self.distance(number) > (self.most - self.least) * (4.0 * MANY / self.count).max(2.0)
+    }
+
+    /// About the share of these that have as few decimals as a number has.
+    fn share_as_coarse(&self, number: f64) -> f64 {
+        let own = SCALES.iter().position(|scale| is_whole(number * scale));
+        let Some(own) = own.filter(|_| self.count >= MANY) else { return 1.0 };
+        // If none has, each further decimal that none lacks makes it ten times as rare.
+        let seen = (own..SCALES.len()).find(|&it| self.coarse[it] > 0).unwrap_or(SCALES.len() - 1);
+        (f64::from(self.coarse[seen]) + 0.5) / (self.count.min(SAMPLE) + 0.5) * SCALES[own] / SCALES[seen]
     }
 
     /// If a number sums these up but for rounding, the chance that a measurement would.
@@ -76,12 +99,15 @@ impl Run {
     }
 }
 
+fn is_whole(number: f64) -> bool {
+    (number - number.round()).abs() <= 1e-12 * number.abs()
+}
+
 /// How closely a number agrees with a `summary`, unless it is off by over `slack` units of its last digit.
 fn agreement(number: f64, summary: f64, slack: f64) -> Option<f64> {
     let (gap, finest, mut scale) = ((number - summary).abs(), ROUNDING * number.abs(), 1.0);
     while (gap - finest) * scale <= slack {
-        let digits = number.abs() * scale;
-        if finest * scale >= 1.0 || (digits - digits.round()).abs() <= 1e-12 * digits {
+        if finest * scale >= 1.0 || is_whole(number * scale) {
             return Some((2.0 * gap).max(1.0 / scale));
         }
         scale *= 10.0;
@@ -89,15 +115,16 @@ fn agreement(number: f64, summary: f64, slack: f64) -> Option<f64> {
     None
 }
 
-/// Whether a `row` sums up some others. It has two coordinates, and then the values.
-fn sums_up(row: &[f64], others: &[Run]) -> bool {
+/// Whether a `row` sums up some others. It has two coordinates, and then the values. So many `tries` had their chance.
+fn sums_up(row: &[f64], others: &[Run], tries: f64) -> bool {
     let chance = |column: usize| others[column].chance_of(row[column]);
     let Some(of_site) = chance(0).and_then(|x| Some(x * chance(1)?)) else { return false };
     let is_far = (0..2).all(|axis| others[axis].is_far_from(row[axis]));
-    match (2..row.len()).filter_map(chance).reduce(f64::min) {
+    // Only a site may be round by design.
+    let of_value = |column: usize| Some(chance(column)? * others[column].share_as_coarse(row[column]));
+    match (2..row.len()).filter_map(of_value).reduce(f64::min) {
         of_value if is_far => of_site * of_value.unwrap_or(1.0) <= CHANCE,
-        // Each row of the run had its chance to agree.
-        Some(of_value) if others[0].count >= MANY => of_site * of_value * others[0].count <= CHANCE,
+        Some(of_value) if others[0].count >= MANY => of_site * of_value * tries <= CHANCE,
         Some(of_value) => of_value <= CHANCE,
         None => false,
     }
@@ -112,7 +139,9 @@ pub struct Sums {
     above: Vec<Run>,
     /// Its first rows, each with those below it.
     heads: Vec<(Spot, Vec<f64>, Vec<Run>)>,
-    pub found: Option<Spot>,
+    /// Its latest row, if that sums up the others should it be the last.
+    foot: Option<Spot>,
+    found: Option<Spot>,
 }
 
 impl Sums {
@@ -127,6 +156,17 @@ impl Sums {
         Self { columns, ..Self::default() }
     }
 
+    /// The first such row of the whole table.
+    pub fn finish(mut self) -> Option<Spot> {
+        self.end_file();
+        self.found
+    }
+
+    fn end_file(&mut self) {
+        let head = self.heads.drain(..).find(|(_, head, below)| sums_up(head, below, AT_AN_END));
+        self.found = self.found.take().or(head.map(|it| it.0)).or(self.foot.take());
+    }
+
     /// The `censuses` have just taken this part.
     pub fn add(&mut self, part: &Part, censuses: &[Census]) {
         if self.columns.is_empty() || self.found.is_some() {
@@ -134,20 +174,24 @@ impl Sums {
         }
         let (fresh, mut row) = (vec![Run::EMPTY; self.columns.len()], Vec::new());
         if part.before == part.file.as_ref().map_or(0, |file| file.before) {
-            (self.above, self.heads) = (fresh.clone(), Vec::new());
+            self.end_file();
+            self.above.clone_from(&fresh);
         }
         for index in 0..part.rows {
             row.clear();
             row.extend(self.columns.iter().map(|&column| censuses[column].latest[index]));
             let join =
                 |runs: &mut [Run]| runs.iter_mut().zip(&row).for_each(|(run, &number)| run.add(number));
-            if sums_up(&row, &self.above) {
+            if index + 1 == part.rows {
+                self.foot = sums_up(&row, &self.above, AT_AN_END).then(|| part.place(index));
+            }
+            if sums_up(&row, &self.above, self.above[0].count) {
                 self.found.get_or_insert_with(|| part.place(index));
             }
             join(&mut self.above);
             for (place, head, below) in &mut self.heads {
                 join(below);
-                if sums_up(head, below) {
+                if sums_up(head, below, below[0].count) {
                     self.found.get_or_insert_with(|| place.clone());
                 }
             }

@@ -23,6 +23,8 @@ pub enum Use {
     Factor,
     /// Its labels group the rows, as those of replicates do.
     Replicate,
+    /// Beside [`Self::Time`]: its moments are labels, so they stay text if doubles could merge them.
+    Occasion,
     /// Its labels name the rows of a summary, where `NA` is a name like any other.
     Region,
     /// Its cells are copied as they are.
@@ -32,7 +34,8 @@ pub enum Use {
 }
 
 impl Use {
-    pub(crate) const LABELS: &[Self] = &[Self::Factor, Self::Replicate, Self::Region, Self::Verbatim];
+    pub(crate) const LABELS: &[Self] =
+        &[Self::Factor, Self::Replicate, Self::Occasion, Self::Region, Self::Verbatim];
 }
 
 /// A column to read.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::cells::labels::key;
 use crate::error::{excerpt, refused};
 use crate::formats::{Format, frame, many};
+use crate::part::Declared;
 use crate::source::Cursor;
 use crate::{
     Allowance, Holds, Interface, Levels, Options, Request, Result, SiteChoice, Sites, Source, Storage, Table,
@@ -49,6 +50,8 @@ struct Matching {
 #[derive(Serialize)]
 struct Answer<'a> {
     header: &'a [String],
+    /// For each column of the header.
+    declared: &'a [Option<Declared>],
     /// What to tell the user of a name that is not in the header.
     undecoded: Option<String>,
     sites: Option<Sites>,
@@ -66,6 +69,13 @@ struct Described<'a> {
     #[serde(flatten)]
     holds: &'a Holds,
     storage: Storage,
+    declared: Option<Declared>,
+    /// See [`Table::categories`].
+    categories: Option<Vec<String>>,
+    /// Whether its doubles may have lost the last digits of integers.
+    long: bool,
+    /// Whether its labels are all dates.
+    dated: bool,
     /// Whether its doubles are left out, because they are those that the client sent.
     unchanged: bool,
     /// What each label is worth, if all are numbers, or all are truth values.
@@ -120,20 +130,39 @@ pub fn answer(
     });
     let reading = read.as_ref().map(|request| table.survey(request)).transpose()?;
     let mut columns = Vec::new();
-    for (wanted, holds) in
-        read.iter().zip(&reading).flat_map(|(request, it)| request.columns.iter().zip(&it.columns))
+    for (nth, (wanted, holds)) in read
+        .iter()
+        .zip(&reading)
+        .flat_map(|(request, it)| request.columns.iter().zip(&it.columns))
+        .enumerate()
     {
         let storage = table.storage(&wanted.name)?;
         let are_own =
             table.is_frame() && storage == Storage::Rounded && matches!(holds, Holds::Numbers { .. });
         let unchanged = are_own && table.options.missing.iter().all(|code| code == "none");
-        let (values, spelt_as) =
-            if let Holds::Labels(labels) = holds { values(&labels.levels) } else { None }.unzip();
-        columns.push(Described { holds, storage, unchanged, values, spelt_as });
+        let (place, levels) =
+            (table.find(&wanted.name)?, if let Holds::Labels(it) = holds { Some(&it.levels) } else { None });
+        let (values, spelt_as) = levels.and_then(values).unzip();
+        let dated = levels.is_some_and(|it| it.are_dates(&table.options));
+        let categories = levels.map_or(Ok(None), |it| table.categories(place, &it.spellings))?;
+        let (declared, long) =
+            (table.declared[place], reading.as_ref().is_some_and(|it| it.has_long_numbers(nth)));
+        columns.push(Described {
+            holds,
+            storage,
+            declared,
+            categories,
+            long,
+            dated,
+            unchanged,
+            values,
+            spelt_as,
+        });
     }
     let sent = Vec::from_iter((0..columns.len()).filter(|&column| !columns[column].unchanged));
     let answer = Answer {
         header: table.header(),
+        declared: &table.declared,
         undecoded: table.undecoded(),
         sites,
         places: places

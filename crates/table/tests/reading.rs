@@ -381,3 +381,18 @@ fn no_measurement_is_taken_for_a_sum() {
         assert!(outcome.is_ok(), "seed {seed}: {outcome:?}");
     }
 }
+
+#[test]
+fn a_last_row_of_means_with_fewer_decimals_is_found_and_its_rows_pass() {
+    let columns = [("x", Use::Coordinate), ("y", Use::Coordinate), ("value", Use::Number)];
+    let is_found = |&seed: &u64| {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let rows = Vec::from_iter((0..30).map(|_| [(); 3].map(|()| random.random_range(1.0..9.0_f64))));
+        let text = String::from_iter(rows.iter().map(|[x, y, value]| format!("{x:.3},{y:.3},{value:.3}\n")));
+        let [x, y, value] = [0, 1, 2].map(|column| rows.iter().map(|row| row[column]).sum::<f64>() / 30.0);
+        assert!(read(format!("x,y,value\n{text}"), &columns, Options::default()).is_ok(), "seed {seed}");
+        read(format!("x,y,value\n{text}{x:.1},{y:.1},{value:.1}\n"), &columns, Options::default()).is_err()
+    };
+    let found = (0..1000).filter(is_found).count();
+    assert!(found > 900, "{found}");
+}

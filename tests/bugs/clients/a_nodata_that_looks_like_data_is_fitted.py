@@ -1,6 +1,6 @@
-"""After `xr.where` and a change of unit, a band has no marks, and its nodata is no longer a code. It is fitted.
+"""After `xr.where`, a band has no marks, and its nodata of 0 is fitted.
 
-A right client drops those cells, or refuses.
+A right client drops those cells, or refuses. But an image whose zeros are measured gives the very same array.
 """
 
 import cholla
@@ -11,13 +11,14 @@ from _maps_common import node, unless_refused
 from verdict import verdict
 
 
-def count(band):
-    return cholla.Model(xarray.where(band < 0, 0, band / 100, keep_attrs=False).rename("red")).n
+def computed(nodata):
+    band = rioxarray.open_rasterio(tiff(folder / f"{nodata}.tif", stored[:1], nodata))
+    return xarray.where(band < 0, 0, band / 100, keep_attrs=False).rename("red")
 
 
-stored[:, 0, :5] = 255
+stored[:, 0, :5] = 0
 with node() as folder:
-    path = tiff(folder / "image.tif", stored[:1], 255)
-    assert count(next(iter(cholla.read(path).values()))) == 175
-    found = unless_refused(lambda: count(rioxarray.open_rasterio(path)))
+    holed, sound = computed(0), computed(None)
+    assert holed.identical(sound) and holed.encoding == sound.encoding and cholla.Model(sound).n == 180
+    found = unless_refused(lambda: cholla.Model(holed).n)
 verdict(found not in (None, 175), f"{found} of 175 cells")

@@ -6,7 +6,7 @@ maps.md says that parts of a day over an hour follow a named zone's clock (P99).
 """
 
 import pandas as pd
-from _maps_common import FLAGS, PARAMETERS, Dense, Findings, measured, node, shell, sites
+from _maps_common import FLAGS, PARAMETERS, Dense, Findings, accept_refusals, measured, node, shell, sites
 from verdict import verdict
 
 
@@ -16,9 +16,13 @@ def at(places, first, last):
     return places.merge(pd.DataFrame({"day": days, "time": scaled}), how="cross")
 
 
-def note(what, *step):
+def predicted(period, *step):
     words = *FLAGS, "--intercept", "--covariance=spacetime", "--with=time_range=1", "--at", folder / "place.csv"
-    found = shell("predict", folder / "data.parquet", *words, "--period=2023-10-28,2023-10-30", *step)
+    return shell("predict", folder / "data.parquet", *words, f"--period={period}", *step)
+
+
+def note(what, *step):
+    found = predicted("2023-10-28,2023-10-30", *step)
     findings.means(what, found["prediction"]["mean"], Dense(rows).predict(at(place, "10-28", "10-30"))[0].mean())
 
 
@@ -29,4 +33,10 @@ with node() as folder:
     note("with --step", "--step=0.5")
     assert not findings.is_bug, findings.seen
     note("without")
+    # A forecast's hours, which are 00:00 and 12:00 in UTC.
+    accept_refusals("may follow UTC or their own clock")
+    hours = rows.day.dt.tz_localize(None).dt.tz_localize("UTC").dt.tz_convert("America/New_York")
+    rows.assign(time=hours).to_parquet(folder / "data.parquet")
+    assert predicted("2023-10-28,2023-10-30")
+    findings.refusal("hours of UTC", predicted("2023-11-04,2023-11-06"))
 verdict(findings.is_bug, findings.seen)

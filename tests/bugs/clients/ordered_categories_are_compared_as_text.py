@@ -10,14 +10,31 @@ from verdict import verdict
 accept_refusals("has ordered categories")
 FORMULA = 'value ~ I(1 * (grade > "low"))'
 
-findings, codes = Findings(), np.arange(60) % 3
-table = survey(60).assign(grade=pd.Categorical.from_codes(codes, ["low", "medium", "high"], ordered=True))
+
+def means(path):
+    return {
+        "Python": unless_refused(
+            lambda: cholla.Model(folder / path, FORMULA).predict(PARAMETERS, folder / "new.csv").mean
+        ),
+        "R": r(folder, f'predict(cholla({FORMULA}, "{path}", fixed = p), "new.csv")$mean'),
+    }
+
+
+findings, codes = Findings(), np.arange(1, 61) % 3
+table = survey(60).assign(grade=pd.Categorical.from_codes(codes, ["low", "medium", "high", "extreme"], ordered=True))
 with node() as folder:
     (folder / "parts").mkdir()
-    table.to_parquet(folder / "parts/a.parquet")
+    table.to_parquet(folder / "parts/a.parquet", row_group_size=2)
+    table.to_parquet(folder / "parted", partition_cols=["grade"])
+    table.to_csv(folder / "new.csv")
     assert_logliks(logliks(folder, "parts", "grade"), Dense(table, design=np.eye(3)[codes]).loglik)
-    right = Dense(table, design=np.c_[np.ones(60), codes > 0]).loglik
-    findings.loglik("Python, a file", cholla.Model(folder / "parts/a.parquet", FORMULA).loglik(PARAMETERS), right)
-    findings.refusal("Python, a folder", unless_refused(lambda: cholla.Model(folder / "parts", FORMULA)))
-    findings.refusal("R, a file", r(folder, f'cholla_likelihood({FORMULA}, "parts/a.parquet")(p)'))
+    design = np.c_[np.ones(60), codes > 0]
+    for path in "parts/a.parquet", "parts":
+        for door, found in means(path).items():
+            findings.means(f"{door}, {path}", found, Dense(table, design=design).predict(table, design)[0])
+    turned = table.grade.cat.reorder_categories(table.grade.cat.categories[::-1])
+    table.assign(grade=turned).to_parquet(folder / "parts/b.parquet")
+    for path in "parts", "parted":
+        for door, found in means(path).items():
+            findings.refusal(f"{door}, {path} without one order", found)
 verdict(findings.is_bug, findings.seen)

@@ -1,6 +1,7 @@
 """A column called `x` holds northings of a local grid, which are as large as its eastings. The map is mirrored.
 
-A right client predicts rightly, or refuses.
+A right client predicts rightly, or refuses. But a survey of the mirrored field gives the very same table, and is mapped
+rightly.
 """
 
 import cholla
@@ -16,5 +17,9 @@ swapped = data.rename(columns={"x": "y", "y": "x"})
 with node():
     declared = cholla.Model(swapped, coordinates={"east": "y", "north": "x"})
     assert np.allclose(declared.predict(PARAMETERS, raster).mean, right, atol=1e-4)
+    mirrored = data.assign(x=data.y, y=data.x)[["y", "x", "value"]]
+    its_own = Dense(mirrored).predict(raster.to_dataframe(["y", "x"]).reset_index())[0]
+    assert mirrored.equals(swapped)
+    assert np.allclose(cholla.Model(mirrored).predict(PARAMETERS, raster).mean, its_own, atol=1e-4)
     findings.means("x, y", unless_refused(lambda: cholla.Model(swapped).predict(PARAMETERS, raster).mean), right)
 verdict(findings.is_bug, findings.seen)

@@ -17,7 +17,8 @@ from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
 from .errors import InvalidInput
 
-OPERATORS = {ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.Pow: "pow", ast.LShift: "lshift", ast.BitXor: "xor", ast.USub: "neg"}
+OPERATORS: dict[type, str] = {ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.Pow: "pow", ast.LShift: "lshift", ast.BitXor: "xor", ast.USub: "neg"}
+OPERATORS |= {ast.Mod: "mod", ast.FloorDiv: "floordiv", ast.Eq: "eq", ast.NotEq: "ne"}
 
 
 class _Untrue(BaseException):
@@ -42,6 +43,9 @@ class _Watching(ast.NodeTransformer):
         if isinstance(node, ast.BinOp | ast.UnaryOp) and type(node.op) in OPERATORS:
             function = ast.Attribute(ast.Name("_operator", ast.Load()), OPERATORS[type(node.op)], ast.Load())
             return ast.Call(watched, [function, *([node.left, node.right] if isinstance(node, ast.BinOp) else [node.operand])], [])
+        if isinstance(node, ast.Compare) and len(node.ops) == 1 and type(node.ops[0]) in OPERATORS:
+            function = ast.Attribute(ast.Name("_operator", ast.Load()), OPERATORS[type(node.ops[0])], ast.Load())
+            return ast.Call(watched, [function, node.left, *node.comparators], [])
         return node
 
 
@@ -56,7 +60,18 @@ def _watched(may_round: bool, function: Callable[..., Any], /, *operands: Any, *
         raise _Untrue("loses digits, as it computes with truth values or narrow integers; write `.astype(float)` after them")
     if kind in ("i", "u") and _has_wrapped(found, function, operands, options):
         raise _Untrue("computes what its integers cannot hold; write `.astype(float)` after them")
+    if _takes_lost_digits(function, operands):
+        raise _Untrue("needs digits that its numbers have lost; give them as integers or as text")
     return found
+
+
+def _takes_lost_digits(function: Callable[..., Any], operands: tuple[Any, ...]) -> bool:
+    """Whether a step depends on the last digits of doubles that stand for long integers. Those beyond 1e20 are no serial numbers."""
+    is_division = any(function is it for it in (operator.mod, operator.floordiv, np.mod, np.floor_divide))
+    # The hours of a count of nanoseconds do not depend on its last digits.
+    if not (function is operator.eq or function is operator.ne or (is_division and np.all(np.abs(operands[1]) < 1e9))):
+        return False
+    return any(_kind(it) == "f" and bool(((abs(it) >= 2**53) & (abs(it) < 1e20)).any()) for it in operands)
 
 
 def _has_wrapped(found: Any, function: Callable[..., Any], operands: tuple[Any, ...], options: dict[str, Any]) -> bool:

@@ -20,20 +20,24 @@ class OnDisk:
 
     def __init__(self, path: str) -> None:
         self._path, self._seen = os.path.abspath(path), os.stat(path)
-        self._length = self._seen.st_size
+        self._range = range(self._seen.st_size)
 
     def __len__(self) -> int:
-        return self._length
+        return len(self._range)
 
-    def start(self, length: int) -> "OnDisk":
-        """At most so many of its first bytes."""
-        start = copy.copy(self)
-        start._length = min(length, len(self))
-        return start
+    def piece(self, span: slice) -> "OnDisk":
+        """Some of its bytes, still unread."""
+        piece = copy.copy(self)
+        piece._range = self._range[span]
+        return piece
+
+    def __getitem__(self, span: slice) -> bytes:
+        return b"".join(self.piece(span))
 
     def __iter__(self) -> Iterator[bytes]:
         try:
             with open(self._path, "rb", buffering=0) as file:
+                file.seek(self._range.start)
                 left = len(self)
                 while left:
                     piece, now = file.read(min(left, WRITE_BYTES)), os.fstat(file.fileno())

@@ -48,6 +48,10 @@ class Use(Enum):
     NAMED_LEVELS = "levels"
     """It is a factor, and the formula may name its levels as numbers."""
     REPLICATE = "replicate"
+    OCCASION = "occasion"
+    """Its moments are labels."""
+    VERBATIM = "verbatim"
+    """Its cells are taken as they are written."""
     EVIDENT = "evident"
     """It is not known yet."""
 
@@ -64,6 +68,8 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
             _refuse(column, "is a duration; divide it by a unit, or make the column a factor with C() in a formula")
         if Use.OPERAND in use:
             clocks.check_has_one(column)
+        if Use.OPERAND in use and found.get("long") and source.file:
+            column = _with_all_digits(column, _read(source, [{"name": column.name, "uses": {Use.VERBATIM}}], {})[0][1])
         if found.get("storage") == "untyped":
             notation = found["spelt_as"]
             if notation == "integers" or (Use.OPERAND in use and notation == "truths") or (Use.NAMED_LEVELS in use and notation == "numbers"):
@@ -72,6 +78,8 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
                 column = _integers(column)
             elif Use.FACTOR in use and found["holds"] == "labels":
                 column = column.astype(pd.CategoricalDtype(found["spellings"]))
+        if found.get("declared") in ("categories", "ordered") and found["holds"] == "labels":
+            column = _categories(column, found, use)
         columns.append(column)
     return columns
 
@@ -92,6 +100,8 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
         asked += [{"name": name, "uses": {Use.COORDINATE}, "is_again": True} for name in axes if name in source.frame]
     for (name, use), (column, found) in zip(uses.items(), _read(source, asked, {"of_new_sites": True}), strict=False):
         wants_numbers = is_numeric_dtype(data[name]) and bool(use - LABELS)
+        if is_integer_dtype(data[name]) and found.get("long") and source.file:
+            column = _with_all_digits(column, _read(source, [{"name": name, "uses": {Use.VERBATIM}}], {"of_new_sites": True})[0][1])
         if _is_text(column) and found.get("spelt_as") and (wants_numbers or (is_numeric_dtype(data[name]) and found["spelt_as"] == "integers")):
             column = _values(column, found)
         elif wants_numbers and isinstance(column.dtype, pd.CategoricalDtype):
@@ -106,6 +116,14 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             column = column.dt.tz_convert(zone)
         columns.append(column)
     return columns
+
+
+def are_written_dates(column: Column, reader: Reader) -> bool:
+    """Whether it is text, all of whose cells are dates."""
+    if infer_dtype(column) != "string":
+        return False
+    source = Source(column.dropna().drop_duplicates().to_frame(), reader=reader)
+    return bool(_read(source, [{"name": column.name, "uses": {Use.VERBATIM}}], {})[0][1].get("dated"))
 
 
 def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_open: bool) -> Column:
@@ -163,8 +181,10 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
             elif is_integer_dtype(parts[0]):
                 uses = uses - LABELS or uses
             sent |= {part.name: _sent(part, not uses - LABELS, part.name in source.raw) for part in parts if part.name not in sent}
-        elif Use.OPERAND in uses and str(name).casefold() in source.timestamps:
-            uses = {Use.TIME}
+        elif source.declared.get(name) == "moments" and not uses & NUMBERS:
+            uses = {Use.TIME} if uses == {Use.OPERAND} else {Use.TIME, Use.OCCASION}
+        elif source.declared.get(name) == "ordered" and Use.OPERAND in uses:
+            uses = {Use.FACTOR}
         asked[place] = dict(zip(("name", "clock"), map(as_text, names), strict=False), uses=[use.value for use in uses], dated=it.get("dated"))
     question: dict[str, Any] = {"read": {"columns": list(asked.values()), **request}}
     if source.file and asked:
@@ -210,10 +230,41 @@ def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[A
         return numbers
     if native is None and found["are_numbers"] and found["values"]:
         return _values(numbers, found)
+    if found.get("declared") == "truths":
+        found["spellings"] = [word.title() for word in found["spellings"]]
     places = numbers.fillna(-1).to_numpy(int)
     is_category = native is not None and isinstance(native.dtype, pd.CategoricalDtype)
     labels = native.iloc[np.array(found["rows"], int) - 1] if native is not None and is_category else pd.Series(found["spellings"], dtype=str)
-    return pd.Series(labels.array.take(places, allow_fill=True), index, name=name)
+    column = pd.Series(labels.array.take(places, allow_fill=True), index, name=name)
+    return _with_all_digits(column, found) if native is None and found["are_numbers"] else column
+
+
+def _categories(labels: Column, found: Any, uses: Set[Use]) -> Column:
+    """A file's categories, as the frame that it was written from had them."""
+    is_ordered = found["declared"] == "ordered"
+    if found["categories"]:
+        return labels.astype(pd.CategoricalDtype(found["categories"], is_ordered))
+    if is_ordered and Use.OPERAND in uses:
+        raise InvalidInput(f"{labels.name!r} has ordered categories, but no one order of them is stored; give the table as a frame")
+    return labels.astype("category") if Use.TERM in uses and is_numeric_dtype(labels) else labels
+
+
+def _with_all_digits(column: Column, written: Any) -> Column:
+    """A column as the integers that its labels are `written` as, if they all are some that NumPy holds."""
+    places = np.where(column.isna(), -1, written["numbers"]).astype(int)
+    used = np.unique(places[places >= 0])
+    cells = np.full(len(written["spellings"]) + 1, None)
+    for place in used:
+        if not (digits := re.fullmatch(r"([+-]?[0-9]+)([.,]0*)?", written["spellings"][place])):
+            return column
+        cells[place] = int(digits[1])
+    integers = pd.Series(cells[places], column.index, object, column.name)
+    if _integer_type(cells[used]):
+        return _integers(integers)
+    if is_float_dtype(column):
+        is_rounded = [cell is not None and cell not in (float(cell), Decimal(f"{cell:.17g}"), Decimal(str(float(cell)))) for cell in cells]
+        _refuse(integers.where(np.array(is_rounded)[places]), "has more digits than a formula can keep; make the term a column of its own")
+    return column
 
 
 def _values(labels: Column, found: Any) -> Column:
@@ -246,7 +297,7 @@ def _plain(column: Column, wants_numbers: bool = False) -> Column:
     if not all(isinstance(cell, Real | Decimal) for cell in cells):
         is_text = any(isinstance(cell, str | bytes | UUID) for cell in cells)
         return column.map(_without_mark if wants_numbers else as_text, na_action="ignore") if is_text else column
-    if all(abs(cell) < (2**53 if isinstance(cell, float) else 2**63) and cell == int(cell) for cell in cells):
+    if all(abs(cell) < (2**53 if isinstance(cell, float) else 2**64) and cell == int(cell) for cell in cells) and _integer_type(cells):
         return _integers(column)
     # Decimals with more digits than a double has can only be labels.
     numbers = column.where(column.notna(), np.nan).astype(float)
@@ -265,10 +316,16 @@ def _is_text(column: Column) -> bool:
     return infer_dtype(column.cat.categories if isinstance(column.dtype, pd.CategoricalDtype) else column) == "string"
 
 
+def _integer_type(cells: Any) -> str | None:
+    least, most = int(min(cells, default=0)), int(max(cells, default=0))
+    return "Int64" if -(2**63) <= least and most < 2**63 else "UInt64" if least >= 0 and most < 2**64 else None
+
+
 def _integers(column: Column) -> Column:
     codes, cells = pd.factorize(column)
-    integers = pd.array([int(cell) for cell in cells], "Int64").take(codes, allow_fill=True)
-    return pd.Series(integers, column.index, "Int64" if (codes < 0).any() else "int64", column.name)
+    kind: Any = _integer_type(cells)
+    integers = pd.array([int(cell) for cell in cells], kind).take(codes, allow_fill=True)
+    return pd.Series(integers, column.index, kind if (codes < 0).any() else kind.lower(), column.name)
 
 
 def _refuse(column: Column, reason: str) -> None:

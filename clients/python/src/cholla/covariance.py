@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from operator import length_hint
+from types import MappingProxyType
 from typing import Any, Self, TypeAlias
 
 import numpy as np
@@ -31,6 +32,8 @@ class Parameters(tuple[float, ...]):
     _fields: tuple[str, ...]
     # Of a fit with `nugget_by` or of two pollutants: the labels that its nuggets belong to.
     _levels: tuple[object, ...] = ()
+    # Of a fit: the unit of each range, where its data tells.
+    _units: Mapping[str, str] = MappingProxyType({})
 
     def __new__(cls, *values: float, **named: float) -> Self:
         given = dict(**dict(zip(MATERN[: len(values)], values, strict=True)), **named)
@@ -59,7 +62,7 @@ class Parameters(tuple[float, ...]):
 
     def _replace(self, **changed: float) -> Self:
         other = type(self)(**self._asdict() | changed)
-        other._levels = self._levels
+        other._levels, other._units = self._levels, {name: it for name, it in self._units.items() if name not in changed}
         return other
 
 

@@ -8,9 +8,10 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import cells, longitudes, pollutants
+from . import cells, comparisons, longitudes, pollutants
 from .bodies import Parts
 from .cells import Use
+from .clocks import SEVERAL_OFFSETS
 from .errors import InvalidInput
 from .files import as_csv
 from .marks import SENT, Marks
@@ -136,6 +137,21 @@ def _with_sites(source: Source, uses: dict[str, set[Use]], axes: Axes) -> tuple[
     return columns.iloc[:, : len(uses)], columns.iloc[:, len(uses) :]
 
 
+def _with_meant_dates(frame: pd.DataFrame, formula: Formula, uses: dict[str, set[Use]], source: Source) -> pd.DataFrame:
+    """Text that is only compared with dates becomes dates. Otherwise it may be ranked only if its letters rank as they do."""
+    trees = formula.expressions
+    for name, use in uses.items():
+        is_meant = use == {Use.OPERAND} and comparisons.is_only_compared_with_dates(name, trees)
+        if not (is_meant or comparisons.is_ranked(name, trees)) or not cells.are_written_dates(frame[name], source.reader):
+            continue
+        moments = cells.of_data(Source(frame[[name]], reader=source.reader), [(name, {Use.TIME})])[0] if is_meant else None
+        if moments is not None and moments.dtype.kind == "M" and str(moments.dt.tz) != SEVERAL_OFFSETS:
+            frame = frame.assign(**{name: moments})
+        elif not frame[name].dropna().str.match(r"\d{4}\D?\d\d\D?\d\d").all():
+            raise InvalidInput(f"the formula would compare the dates {name!r} as text; give a frame that has them as dates, or write them as 2024-01-31")
+    return frame
+
+
 def prepare(
     source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, pair: Sequence[str], **axes: Any
 ) -> tuple[Data, NDArray[np.intp], int]:
@@ -154,6 +170,8 @@ def prepare(
         found = Axes.find(source, **axes, others=frame)
         own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
+    if isinstance(terms, Formula):
+        frame = _with_meant_dates(frame, terms, uses, source)
     # A raster's empty cells are no mistake.
     fate, total = "are dropped" if drop_missing or source.raster else None, len(frame)
     if pair:

@@ -130,7 +130,7 @@ def _image(path: str | PathLike[str], layers: Sequence[str] | None, select: Mapp
     for name, band in list(raster.items()):
         nth, cells = names.index(name), band.values.astype(float)
         # Beside a mask, GDAL overlooks the nodata.
-        cells[_holds(band.values, stated({"nodata": marks[nth]}, "nodata"))] = np.nan
+        cells[holds(band.values, stated({"nodata": marks[nth]}, "nodata"))] = np.nan
         raster[name] = band.dims, cells * scales[nth] + offsets[nth], without_marks(band.attrs)
         raster[name].encoding["grid_mapping"] = "spatial_ref"
     raster.attrs = without_marks(raster.attrs)
@@ -146,7 +146,7 @@ def _ascii_cells(path: str | PathLike[str], shape: tuple[int, int]) -> NDArray[n
         numbers = np.array([np.nan if word in GRID_GAPS else float(word) for word in words])
         scale = float(header.get("multiplier:", 1))
         # GDAL rounds the cells to single precision, but not the mark.
-        is_empty = _holds(numbers, numbers[:1]) | np.isclose(numbers, numbers[0], rtol=2**-23, atol=0)
+        is_empty = holds(numbers, numbers[:1]) | np.isclose(numbers, numbers[0], rtol=2**-23, atol=0)
         return np.where(is_empty, np.nan, numbers)[1:].reshape(shape) * scale
     except ValueError as error:
         raise InvalidInput(f"{path} needs a number or its NODATA_value in each cell: {error}") from None
@@ -212,11 +212,11 @@ def _decoded(
     kind, marks = stored.dtype, list(stated(about, *NODATA))
     if kind.kind == "f" or ("_FillValue" not in about and kind.str[1:] in UNWRITTEN):
         marks.append(np.float64(UNWRITTEN.get(kind.str[1:], UNWRITTEN_FLOAT)))
-    is_empty = _holds(stored, marks)
+    is_empty = holds(stored, marks)
     # NetCDF-3 has only signed integers, and says if they stand for unsigned ones. So do its marks and limits.
     if kind.kind in "iu" and (sign := {"true": "u", "false": "i"}.get(str(about.get("_Unsigned")).lower())):
         stored = stored.astype(f"{sign}{kind.itemsize}")
-        is_empty |= _holds(stored, marks)
+        is_empty |= holds(stored, marks)
     (scale, offset), doubt = _packing(about), None
     cells = np.asarray(stored.astype(float) * scale + offset)
     if_stored, if_true = (_outside(stored, cells, about, kind, unit) & ~is_empty for unit in ("stored", "true"))
@@ -232,7 +232,7 @@ def _decoded(
     # CF gives these no meaning. But rioxarray keeps the marks of an image's bands there, true or stale.
     strays = {**whole, **{key: about[key] for key in ("scales", "offsets") if key in about}}
     may_be_packed = (scale, offset) == (1, 0) and any((stated(strays, key) != it).any() for key, it in PACKING.items())
-    if may_be_packed or (_holds(stored, stated(whole, *NODATA)) & ~np.isnan(cells)).any():
+    if may_be_packed or (holds(stored, stated(whole, *NODATA)) & ~np.isnan(cells)).any():
         doubt = doubt or (
             "may or may not have a nodata or a scale that its file states for several layers; open it with "
             "`cholla.read`, apply those yourself if they hold, and use `cholla.as_is(layer)`"
@@ -244,7 +244,7 @@ def _packing(about: Mapping[str, Any]) -> tuple[float, float]:
     return float([*stated(about, "scale_factor"), 1][0]), float([*stated(about, "add_offset"), 0][0])
 
 
-def _holds(stored: NDArray[Any], marks: Any) -> NDArray[np.bool_]:
+def holds(stored: NDArray[Any], marks: Any) -> NDArray[np.bool_]:
     """Which cells have one of the marks, which may be written in another precision than theirs."""
     found = np.zeros(stored.shape, bool)
     for mark in marks:

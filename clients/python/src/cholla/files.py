@@ -1,4 +1,4 @@
-"""Files of tables. PyArrow reads single Parquet files and GeoParquet, for their types and geometries. The cluster reads all others."""
+"""Files of tables. GeoPandas reads GeoParquet, for its geometries. The cluster reads all others."""
 
 import base64
 import os
@@ -85,18 +85,16 @@ def write_csv(table: pd.DataFrame, path: str | PathLike[str]) -> None:
     pd.DataFrame(dict(table.items()) | texts).rename(columns=harmless).to_csv(path, index=False)
 
 
-def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
-    """Whole numbers keep every digit, even beside a gap, unless it holds a geometry."""
+def read_points(path: str | PathLike[str]) -> pd.DataFrame:
+    """A file of GeoParquet."""
     try:
         with get_handle(path, "rb", is_text=False) as opened:
             table, durations = pyarrow.parquet.ParquetFile(opened.handle, **VERIFIED).read(), _hidden_units(opened.handle)
-        is_plain = b"geo" not in (table.schema.metadata or {})
-        plain = table.to_pandas(integer_object_nulls=True) if is_plain else None
     except (pyarrow.ArrowException, OSError) as error:
         if isinstance(error, FileNotFoundError | PermissionError):
             raise
         raise InvalidInput(f"the Parquet file {path} cannot be read ({error}); write it again") from None
-    frame: pd.DataFrame = extras.geographic("geopandas").read_parquet(path) if plain is None else plain
+    frame: pd.DataFrame = extras.geographic("geopandas").read_parquet(path)
     # To other programs, the named levels of pandas' index are columns like any other.
     if named := [name for name in frame.index.names if name is not None and name not in frame]:
         frame = frame.reset_index(named)
@@ -109,18 +107,11 @@ def read_parquet(path: str | PathLike[str]) -> pd.DataFrame:
 
 def has_geometry(path: str) -> bool:
     try:
-        return b"geo" in (pyarrow.parquet.read_metadata(path).metadata or {})
+        with get_handle(path, "rb", is_text=False) as opened:
+            return b"geo" in (pyarrow.parquet.read_metadata(opened.handle).metadata or {})
     except (pyarrow.ArrowException, OSError, UnicodeError):
         # The cluster says what is wrong with it.
         return False
-
-
-def timestamps_of(path: str) -> frozenset[str]:
-    """The names of a Parquet file's columns of moments, in folded case. None for any other file."""
-    try:
-        return frozenset(it.name.casefold() for it in pyarrow.parquet.read_schema(path) if pyarrow.types.is_timestamp(it.type))
-    except (pyarrow.ArrowException, OSError, UnicodeError):
-        return frozenset()
 
 
 def joined_points(paths: list[str], pieces: list[pd.DataFrame]) -> pd.DataFrame:

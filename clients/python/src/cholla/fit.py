@@ -66,6 +66,10 @@ class Fit:
         """A pickle of a fit may be passed around, so it holds no shared cluster's token."""
         return self.__dict__ | {"model": self.model._without_token()}
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update(state)
+        self.model._labelled(self.parameters)
+
     def save(self, path: str | PathLike[str]) -> None:
         """Writes the estimates and the data to one file, which `cholla.load` reads on any machine."""
         from . import saving

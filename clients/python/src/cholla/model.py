@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import cells, errors, extras, layers, longitudes, pollutants, regions, scales, sources
+from . import cells, errors, extras, layers, longitudes, owners, pollutants, regions, scales, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Nugget, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
@@ -450,17 +450,18 @@ class Model:
         max_evaluations: int | None = None,
     ) -> str:
         """Starts a fit that goes on without this session, and returns its id for `wait`."""
+        owners.note_fixed(fixed := self._some_parameters(fixed))
         optimize = self._mean | {
             **self._marks,
             "covariance": self.covariance.name,
             "name": str(self._spec.value),
-            "fixed": {name: float(value) for name, value in self._by_label(fixed).items()},
-            "start": {name: float(value) for name, value in (start or {}).items()},
+            "fixed": fixed,
+            "start": {name: float(value) for name, value in ({} if start is None else start).items()},
             "standard_errors": standard_errors,
             "information": information,
             "intervals": [intervals] if isinstance(intervals, str) else list(intervals),
             "level": level,
-            "test": {name: float(value) for name, value in self._by_label(test).items()},
+            "test": self._some_parameters(test),
             "max_evaluations": max_evaluations,
             "precision": self.precision,
             "method": self.method,
@@ -702,17 +703,37 @@ class Model:
             style,
         )
 
+    @property
+    def _units(self) -> dict[str, str]:
+        """Of each range, where the data tells."""
+        units = {"range": self.unit} if self.geographic or self.crs else {}
+        if (time := self._data.marks.time) is not None:
+            units["time_range"] = "days between dates" if self._data.frame[time].dtype.kind == "M" else "plain numbers"
+        return units
+
     def _labelled(self, parameters: Parameters) -> Parameters:
-        parameters._levels = tuple(self.nugget_levels)
+        parameters._levels, parameters._units = tuple(self.nugget_levels), self._units
+        owners.note(parameters._asdict(), parameters._levels, are_pollutants=bool(self._data.marks.pollutant))
         return parameters
 
     def _parameters(self, point: Point) -> Parameters:
+        for name, unit in point._units.items() if isinstance(point, Parameters) else ():
+            if (own := self._units.get(name, unit)) != unit:
+                advice = f"fit again, or convert it with `._replace({name}=...)`"
+                raise errors.InvalidInput(f"the fit has its `{name}` in {unit}, and this data needs it in {own}; {advice}")
         named = point._asdict() if isinstance(point, Parameters) else point
-        return self.covariance.parameters(self._by_label(named) if isinstance(named, Mapping) else named)
+        parameters = self.covariance.parameters(self._by_label(named) if isinstance(named, Mapping) else named)
+        owners.check(parameters._asdict(), lambda: self.nugget_levels)
+        return parameters
+
+    def _some_parameters(self, given: Mapping[str, float] | None) -> dict[str, float]:
+        values = {name: float(value) for name, value in self._by_label(given).items()}
+        owners.check(values, lambda: self.nugget_levels)
+        return values
 
     def _by_label(self, given: Mapping[str, float] | None) -> dict[str, float]:
         """A fit's nuggets follow their labels, which these rows may have fewer of. Its pollutants must keep their places."""
-        values = dict(given or {})
+        values = {} if given is None else dict(given)
         levels = next((list(it.levels) for it in values.values() if isinstance(it, Nugget)), [])
         is_renamed = any(isinstance(it, Nugget) and it.name != name for name, it in values.items())
         if not levels or is_renamed or (own := self.nugget_levels) in ([], levels):
@@ -722,8 +743,13 @@ class Model:
                 raise errors.InvalidInput(f"the fit has its pollutants in the order {levels}; keep that, or fit again")
             return values
         names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
+        places = Reader(self.cluster, self._spec.reading or {}).places(own, levels)
+        for nth, name in enumerate(names[: len(own)]):
+            if name in values and not isinstance(values[name], Nugget) and places[nth] not in (nth, -1):
+                advice = "give all the nuggets as plain numbers, with `float()`"
+                raise errors.InvalidInput(f"beside a fit's nuggets, `{name}` may go by its levels {levels} or by {own}; {advice}")
         nuggets = [values.pop(name, None) for name in names[: len(levels)]]
-        for name, level, place in zip(names, own, Reader(self.cluster, self._spec.reading or {}).places(own, levels), strict=False):
+        for name, level, place in zip(names, own, places, strict=False):
             if place < 0:
                 raise errors.InvalidInput(f"the fit has no nugget for {level!r}, only for {levels}; drop those rows, or fit again")
             if (nugget := nuggets[place]) is not None:

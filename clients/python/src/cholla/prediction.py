@@ -14,7 +14,7 @@ from . import extras, files, layers, rasters, scales
 from .errors import InvalidInput
 from .kriging import FURTHER
 from .sites import are_east_and_north, cells_at, without_roles
-from .table import by_row
+from .table import by_row, check_digits
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -96,6 +96,7 @@ class Prediction:
         names, shares = self._by_site(labels), self._by_site(weights).to_numpy(float, na_value=np.nan)
         if len(names) != len(self.mean) or len(shares) not in (1, len(names)):
             raise InvalidInput(f"give a label and a weight for each of the {len(self.mean)} sites")
+        check_digits(names)
         shares = np.where(names.isna() | np.isnan(self.mean), 0, shares)
         if not (np.isfinite(shares) & (shares >= 0)).all():
             raise InvalidInput("every weight must be 0 or more")

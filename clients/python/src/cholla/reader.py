@@ -45,15 +45,13 @@ class Reader:
         body = Body([line + b"\n", *contents])
         return (self.cluster or default_cluster()).request("POST", "/v1/tables", body, decode=_decoded)
 
-    def header(self, file: File) -> tuple[list[str], str | None]:
-        """A file's names, and what to say of a name that is not among them."""
-        contents = [it.start(START_BYTES) if isinstance(it, OnDisk) else it[:START_BYTES] for it in file.contents]
-        starts = replace(file, contents=contents)
+    def header(self, file: File) -> Any:
+        """The answer for none of a file's columns."""
+        ends = replace(file, contents=list(map(_ends, file.contents)))
         try:
-            answer = self.ask(starts.question, *starts.contents)
+            return self.ask(ends.question, *ends.contents)
         except InvalidInput:
-            answer = self.ask(file.question, *file.contents)
-        return answer["header"], answer["undecoded"]
+            return self.ask(file.question, *file.contents)
 
     def spellings(self, header: Iterable[Any], expected: list[str]) -> dict[str, str]:
         """The `expected` name of each column that a file's header has in another case."""
@@ -96,6 +94,14 @@ def as_text(cell: Any) -> str:
         return str(cell).encode(errors="backslashreplace").decode()
     text = cell.decode(errors="replace")
     return text if text.isprintable() and "\ufffd" not in text else f"0x{cell.hex()}"
+
+
+def _ends(file: bytes | OnDisk) -> bytes | OnDisk:
+    """The part of a file that is likely to have its header. Parquet has that at its end."""
+    if len(file) > 2 * START_BYTES and file[:4] == b"PAR1":
+        # The last bytes give the footer's length.
+        return file[:4] + file[-min(8 + int.from_bytes(file[-8:-4], "little"), START_BYTES) :]
+    return file.piece(slice(START_BYTES)) if isinstance(file, OnDisk) else file[:START_BYTES]
 
 
 def _levels(labels: Sequence[Any]) -> dict[str, Any]:

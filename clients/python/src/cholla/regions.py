@@ -12,7 +12,7 @@ from .data import NewSites
 from .errors import InvalidInput
 from .kriging import Kriged
 from .sources import Source
-from .table import by_row
+from .table import by_row, check_digits
 
 # The cluster's names for the columns, as a request's `regions` gives them.
 COLUMNS = {"column": "(region)", "weights": "(weight)"}
@@ -37,6 +37,7 @@ def predict(
     krige: Callable[[pd.DataFrame], Kriged], new: NewSites, labels: "pd.Series[Any]", weights: "pd.Series[Any]"
 ) -> pd.DataFrame:
     """`krige` runs a request that has these `COLUMNS` as its regions."""
+    check_digits(labels)
     (numbers, names), shares = pd.factorize(labels, sort=True), weights.to_numpy(float, na_value=np.nan)
     is_used = new.complete & (numbers >= 0)
     if not (np.isfinite(shares) & (shares >= 0))[is_used].all():

@@ -13,7 +13,7 @@ from typing import Any, TypeAlias
 import pandas as pd
 from pandas.api.types import infer_dtype
 
-from . import decoding, extras, files, systems, walk
+from . import decoding, extras, files, originals, systems, walk
 from .errors import InvalidInput
 from .layers import axes_of, marked_degrees, refusal, with_usual_axes
 from .reader import File, Reader, as_text
@@ -36,7 +36,7 @@ class Source:
         raster: A raster's two axes, with its rows running along the first.
         raw: The columns that hold a file's cells as text, whatever they mean.
         file: The file, if the cluster is to read it. The frame then has only its header.
-        timestamps: Its columns that are stored as moments, in folded case. A formula computes with them as such.
+        declared: What it says of its columns' meaning, such as "moments" or "ordered".
         undecoded: What to say of a name that is not in that header, if the header is in another encoding.
         added: The columns that only repeat the `sites` or the `heights`.
         heights: The points' Z, if any has one.
@@ -60,7 +60,7 @@ class Source:
     refusals: Mapping[str, str] = field(default_factory=dict)
     file: File | None = None
     undecoded: str | None = None
-    timestamps: frozenset[str] = frozenset()
+    declared: Mapping[str, str | None] = field(default_factory=dict)
     reader: Reader = field(default_factory=Reader)
 
     def columns(self, names: Iterable[str]) -> pd.DataFrame:
@@ -127,9 +127,10 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
     ending = ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower()
     several = [] if ending in decoding.ENDINGS else walk.named_by(path)
     names = [as_text(name) for name in expected if name is not None]
+    paths = several or [expanduser(path)]
     match ending:
-        case _ if ending in PARQUET and (not several or files.has_geometry(several[0])):
-            pieces = [_respelt(files.read_parquet(it), reader, names) for it in several or [str(path)]]
+        case _ if ending in PARQUET and files.has_geometry(paths[0]):
+            pieces = [_respelt(files.read_points(it), reader, names) for it in paths]
             frame = files.joined_points(several, pieces) if several else pieces[0]
             # True and false are the same two words in every kind of file.
             words = {name: it.map(str, na_action="ignore") for name, it in frame.items() if infer_dtype(it) == "boolean"}
@@ -139,11 +140,10 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
         case _ if ending in decoding.ENDINGS:
             data = decoding.opened(path, table=reader.options.get("table"))
             return _held(_respelt(data, reader, names) if ending in decoding.POINTS else data)
-    contents = files.contents_of(several or [expanduser(path)])
-    file = File(contents, names, list(map(as_text, several)))
-    header, undecoded = reader.header(file)
-    timestamps = files.timestamps_of(several[0]) if several else frozenset()
-    return Source(pd.DataFrame(columns=header), file=file, undecoded=undecoded, timestamps=timestamps)
+    file = File(files.contents_of(paths), names, list(map(as_text, several)))
+    found = reader.header(file)
+    declared = dict(zip(found["header"], found.get("declared", ()), strict=False))
+    return Source(pd.DataFrame(columns=found["header"]), file=file, undecoded=found["undecoded"], declared=declared)
 
 
 def _respelt(frame: pd.DataFrame, reader: Reader, expected: list[str]) -> pd.DataFrame:
@@ -204,7 +204,12 @@ def _cells(raster: Any) -> Source:
     layers = layers.reset_coords([name for name in DEGREES if name in layers.coords and name not in (x, y) and layers[name].ndim])
     marked = {} if x in DEGREES else marked_degrees(layers)
     layers = layers.assign({name: it for name, it in marked.items() if name not in layers.variables})
-    refusals = {name: reason for name, layer in layers.items() if (reason := refusal(layer, raster.attrs))} | refusals
+    for name, layer in list(layers.items()):
+        if name not in refusals and (reason := refusal(layer, raster.attrs)):
+            if (plain := originals.vouched_for(layer)) is None or refusal(plain, raster.attrs):
+                refusals[name] = reason
+            else:
+                layers = layers.assign({name: plain})
     cells = layers.reset_coords(drop=True).to_dataframe(dim_order=[y, x]).reset_index()
     source = _with_sites(cells.drop(columns=[x, y]), cells[[x, y]], crs, (raster[x].values, raster[y].values))
     source = replace(source, is_transposed=any(it.dims == (x, y) for it in layers.values()))

@@ -56,7 +56,7 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
     It lacks the rows that were `dropped`, which the series may have.
     """
     if not isinstance(labels, pd.Series):
-        return pd.Series(np.ma.ravel(labels) if np.ma.isMaskedArray(labels) else np.ravel(labels))
+        return _flat(labels)
     in_order = labels.reset_index(drop=True)
     if labels.index.nlevels != index.nlevels:
         labels, index = labels.set_axis(labels.index.to_flat_index().astype(object)), index.to_flat_index().astype(object)
@@ -77,6 +77,21 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
             "to go by position, or put it in the sites' order with `.loc` first"
         )
     return pd.Series(aligned)
+
+
+def check_digits(labels: "pd.Series[Any]") -> None:
+    """Refuses labels that a double may have merged."""
+    if labels.dtype.kind == "f" and len(long := labels[labels.abs().between(2**53, np.inf, inclusive="left")]):
+        raise InvalidInput(f"{long.iloc[0]} has lost digits that may tell it from other labels; give them as text")
+
+
+def _flat(labels: Any) -> "pd.Series[Any]":
+    """An array or a list. Beside a gap, long integers would become doubles and merge."""
+    is_masked = np.ma.isMaskedArray(labels)
+    flat = pd.Series(np.ma.ravel(labels) if is_masked else np.ravel(labels))
+    if flat.dtype.kind == "f" and (flat.abs() >= 2**53).any():
+        return pd.Series(np.ravel(np.asarray(labels.data if is_masked else labels, object))).mask(flat.isna())
+    return flat
 
 
 def complete_rows(frames: Iterable[pd.DataFrame], fate: str | None) -> NDArray[np.bool_]:

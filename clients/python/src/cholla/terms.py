@@ -76,7 +76,10 @@ class Formula:
         dotted = {name for name in columns if "." in name and name.partition(".")[0] not in [*columns, "np", ""]}
         text = re.sub(rf"{QUOTED}|(?<![\w.])[^\W\d][\w.]*", lambda it: f"`{it[0]}`" if it[0] in dotted else it[0], text)
         try:
-            parsed = formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": columns})
+            # A dot stands for the columns that have a name, and that the response is not made of.
+            response = getattr(formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": ["_"]}), "lhs", None)
+            taken = {"", *(name for name, _ in (_uses(response) if isinstance(response, formulaic.SimpleFormula) else ()))}
+            parsed = formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": [it for it in columns if it not in taken]})
             sides: list[Any] = [getattr(parsed, side, None) for side in ("lhs", "rhs")]
             if not all(isinstance(side, formulaic.SimpleFormula) for side in sides):
                 raise InvalidInput(f"{text!r} is not a formula such as 'zinc ~ soil + elevation'")
@@ -105,6 +108,12 @@ class Formula:
     def transformed_response(self) -> str | None:
         texts = [it.expr for term in self._left for it in term.factors if it.eval_method.value == "python"]
         return next((text for text in texts if not scales.is_linear(_parsed(text))), None)
+
+    @property
+    def expressions(self) -> list[ast.expr]:
+        """All that is no bare column, on either side."""
+        return [_parsed(it.expr) for side in (self._left, self._right) for term in side for it in term.factors if it.eval_method.value == "python"]
+
     def check_is_by_row(self) -> None:
         """Refuses a term that may mean something else at new sites."""
         for factor in (it for term in self._right for it in term.factors if it.eval_method.value == "python"):
@@ -160,18 +169,31 @@ def _uses(side: Any) -> Iterator[tuple[str, Use]]:
 
 def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
     """Between terms, a power crosses those of a sum, and `/` nests within a factor. Anywhere else they read as arithmetic."""
-    opened, operand, product = list[int](), list[str](), list[str]()
+    _refuse_squares(iter(tokens))
+    opened, operand = list[int](), list[str]()
     for place, token in enumerate(tokens):
         is_power = token.startswith(("^", "**")) and "." not in operand and ("+" not in operand or any(it[0].isdigit() for it in operand))
-        if token in product:
-            raise InvalidInput(f"between terms, `*` is no arithmetic, and makes no square of {token!r}; put that in `I()`, as in 'I(height ** 2)'")
-        if token not in ("*", ":", "(", ")"):
-            product = [] if token[0] in "+-/^*" or token == "in" else [*product, token]
         if is_power or (token == "/" and not any(it.replace(" ", "") in factors or it.startswith("C(") for it in operand)):
             raise InvalidInput(f"between terms, `{token}` is no arithmetic; put that in `I()`, as in 'I(height ** 2)' or 'I(1 / height)'")
         opened += [place] * (token == "(")
         operand = tokens[opened.pop() : place] if token == ")" else [token]
-        product = [] if "+" in operand else product
+
+
+def _refuse_squares(tokens: Iterator[str]) -> tuple[set[str], bool]:
+    """Refuses a term that is crossed with itself, unless by two sums. Returns the terms up to a closing bracket, and whether they are a sum."""
+    terms, product, is_sum = set[str](), list[tuple[set[str], bool]](), False
+    for token in itertools.takewhile(lambda it: it != ")", tokens):
+        if token in ("*", ":"):
+            continue
+        if token[0] in "+-/^*~" or token == "in":
+            product, is_sum = [], is_sum or token[0] in "+-"
+            continue
+        own, is_own_sum = _refuse_squares(tokens) if token == "(" else ({token}, False)
+        for shared in (name for others, are_sum in product if not (are_sum and is_own_sum) for name in own & others):
+            raise InvalidInput(f"between terms, `*` is no arithmetic, and makes no square of {shared!r}; put that in `I()`, as in 'I(height ** 2)'")
+        product.append((own, is_own_sum))
+        terms |= own
+    return terms, is_sum
 
 
 def _has_tilde(token: Any) -> bool:

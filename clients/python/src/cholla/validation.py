@@ -14,6 +14,7 @@ from .files import as_csv
 from .kriging import krige
 from .placement import Placement
 from .prediction import exceedance
+from .table import check_digits
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
@@ -90,6 +91,7 @@ def deal(
             raise InvalidInput("`blocks` must be a positive length, and excludes `groups`")
         units = np.unique(np.floor(sites.to_numpy() / blocks), axis=0, return_inverse=True)[1].ravel()
     elif groups is not None:
+        check_digits(groups)
         units = pd.factorize(groups, use_na_sentinel=False)[0]
         if len(units) != len(sites):
             raise InvalidInput(f"`groups` must have a label for each of the {len(sites)} rows")

@@ -14,7 +14,8 @@ use super::{Client, FIRST_ANSWER, Request};
 use crate::{self as api, Error};
 
 const PART_BYTES: usize = 8 << 20;
-const PARTS_AT_ONCE: usize = 8;
+/// Each takes about one and a half times its size in memory.
+const PARTS_AT_ONCE: usize = 5;
 /// If the first part takes longer, the link is the limit, and the others go one by one.
 const QUICK: Duration = Duration::from_secs(4);
 /// How often parts that have lost their disks are sent again.

@@ -81,8 +81,8 @@ pub struct Options {
 }
 
 impl Options {
-    /// If `--start` is a saved fit: fills in the flags that were not given, and returns its model.
-    fn follow_saved_fit(&mut self) -> Result<Option<Model>, Error> {
+    /// If `--start` is a saved fit: fills in the flags that were not given, and returns its model and columns.
+    fn follow_saved_fit(&mut self) -> Result<Option<(Model, ColumnOptions)>, Error> {
         let path = PathBuf::from(self.start.join(","));
         if self.start.is_empty() || self.start[0].contains('=') && !path.is_file() {
             return Ok(None);
@@ -91,11 +91,11 @@ impl Options {
         }
         let SavedFit { model, columns, terms, mean } = SavedFit::read(&path)?;
         self.start.clear();
-        self.columns = self.columns.or(columns);
+        self.columns = self.columns.or(columns.clone());
         self.covariance.covariance = self.covariance.covariance.take().or(api::covariance_of(&model));
         self.covariance.transform = self.covariance.transform.or(api::Transform::of(&model));
         self.mean = self.mean.or(terms, mean.as_ref());
-        Ok(Some(model))
+        Ok(Some((model, columns)))
     }
 }
 
@@ -109,6 +109,12 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
     options.covariance.covariance = data.covariance(options.covariance.covariance.take());
     let model = options.covariance.model()?.with_kinds(data.marked.kinds()).map_err(invalid)?;
     let fixed = settings(&options.fix)?;
+    // A start in the other order only costs time.
+    if let Some((_, columns)) = &saved
+        && ["variance", "nugget", "scale2", "nugget2"].iter().any(|name| fixed.get(name).is_some())
+    {
+        data.check_pollutants(columns)?;
+    }
     let applies = |&(name, value): &(&str, f64)| match name {
         _ if fixed.get(name).is_some() => false,
         "shift" => model::check_shift(&data, Some(value)).is_ok(),
@@ -116,7 +122,7 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
         _ => model.index(name).is_ok(),
     };
     let start = match saved {
-        Some(saved) => api::Parameters::from(&saved).iter().filter(applies).collect(),
+        Some((saved, _)) => api::Parameters::from(&saved).iter().filter(applies).collect(),
         None => settings(&options.start)?,
     };
     let optimize = api::Optimize {

@@ -88,6 +88,7 @@ impl GivenOptions {
         let data = Data::read(&self.data, &self.columns.or(columns.clone()), &terms, &model)?;
         data.check_times(columns.dated)?;
         data.check_pollutants(&columns)?;
+        data.check_sites(&columns)?;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(

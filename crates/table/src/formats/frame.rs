@@ -48,7 +48,7 @@ pub fn open(description: Description, doubles: Cursor) -> Result<(Format, Vec<He
     }
     let heading = |column: &Column| {
         let storage = if column.labels.is_some() { column.storage } else { Storage::Rounded };
-        Heading { name: column.name.clone(), storage, zone: None }
+        Heading { name: column.name.clone(), storage, zone: None, declared: None }
     };
     let header = columns.iter().map(heading).collect();
     Ok((Format::Frame(Frame { description, doubles }), header))

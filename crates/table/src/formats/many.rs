@@ -34,8 +34,8 @@ pub struct Many {
     pub spares_the_comma: bool,
     /// The columns without a type that some folder's name gives a leading zero.
     padded: HashSet<String>,
-    /// See [`Format::ordered_columns`].
-    pub ordered: HashSet<String>,
+    /// The columns that some file may have as plain numbers.
+    plain: HashSet<String>,
     /// As the last scan found them.
     scanned: Mutex<Vec<InFile>>,
 }
@@ -57,7 +57,7 @@ pub fn open(
         stand_in: None,
         spares_the_comma: true,
         padded: HashSet::new(),
-        ordered: HashSet::new(),
+        plain: HashSet::new(),
         scanned: Mutex::default(),
     };
     // The first file whose table has no name, and the first whose table has one.
@@ -75,7 +75,9 @@ pub fn open(
             }
         }
         many.stand_in = many.stand_in.or_else(|| format.stand_in().cloned());
-        many.ordered.extend(format.ordered_columns());
+        let is_plain =
+            |it: &&Heading| it.declared.is_none() && ![Storage::Text, Storage::Empty].contains(&it.storage);
+        many.plain.extend(header.iter().filter(is_plain).map(|it| alike(&it.name)));
         many.spares_the_comma &= format.spares_the_comma();
         let new = Vec::from_iter(header.iter().filter(|it| !known.contains(&alike(&it.name))).cloned());
         known.extend(new.iter().map(|it| alike(&it.name)));
@@ -93,6 +95,9 @@ pub fn open(
             {
                 own.zone = None;
             }
+        }
+        for own in &mut many.header {
+            own.declared = own.declared.max(by_name.get(&alike(&own.name)).and_then(|it| it.declared));
         }
         kinds[usize::from(format.has_a_name())].get_or_insert(nth);
         // A day on which a column happened to be whole.
@@ -176,6 +181,24 @@ impl Many {
         self.padded.contains(&alike(column))
     }
 
+    /// Whether some file has a column as neither text nor categories.
+    pub fn is_ever_plain(&self, column: &str) -> bool {
+        self.plain.contains(&alike(column))
+    }
+
+    /// See [`Format::categories`].
+    pub fn categories(&self, place: usize) -> Result<Vec<Vec<String>>> {
+        let mut lists = indexmap::IndexSet::new();
+        for nth in 0..self.files.len() {
+            let (format, header, constants) = self.open_one(nth)?;
+            let own = self.place_in(&header, place)?;
+            if own < header.len() - constants.len() && header[own].declared == self.header[place].declared {
+                lists.extend(format.categories(own)?);
+            }
+        }
+        Ok(Vec::from_iter(lists))
+    }
+
     /// The file of a row of the table, which counts from 1. Nothing until it has been scanned.
     pub fn file_of(&self, row: usize) -> Option<InFile> {
         let files = self.scanned.lock().unwrap_or_else(PoisonError::into_inner);
@@ -191,8 +214,7 @@ impl Many {
             if let Format::Parquet(parquet) = &format
                 && header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name))
             {
-                let storage = if parquet.had_text(&name) { Storage::Text } else { Storage::Untyped };
-                header.push(Heading { name, storage, zone: None });
+                header.push(parquet.partition(name, &cell));
                 constants.push(cell);
             }
         }

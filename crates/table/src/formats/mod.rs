@@ -128,12 +128,12 @@ impl Format {
         }
     }
 
-    /// The columns whose labels had an order of their own, which is not read.
-    pub fn ordered_columns(&self) -> Vec<String> {
+    /// The different lists of categories that it keeps for the column of text at this `place`.
+    pub fn categories(&self, place: usize) -> Result<Vec<Vec<String>>> {
         match self {
-            Self::Parquet(parquet) => parquet.ordered_columns(),
-            Self::Many(many) => many.ordered.iter().cloned().collect(),
-            Self::Text(_) | Self::Frame(_) => Vec::new(),
+            Self::Parquet(parquet) => parquet.categories(place),
+            Self::Many(many) => many.categories(place),
+            Self::Text(_) | Self::Frame(_) => Ok(Vec::new()),
         }
     }
 

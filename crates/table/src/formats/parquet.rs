@@ -1,6 +1,10 @@
 //! Parquet, through Arrow's reader, which verifies the checksum of each page that has one.
 
+mod categories;
+mod notes;
+
 use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::fmt::{Display, Write};
 use std::io::{BufReader, Read};
 use std::sync::Arc;
@@ -12,23 +16,22 @@ use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
 use arrow_cast::display::{ArrayFormatter, FormatOptions};
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
-use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use itertools::Itertools;
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
-use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::basic::{Encoding, LogicalType, Type as Physical};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
-use serde::Deserialize;
 
+use self::notes::{PandasColumn, written_schema};
 use super::pages::Pages;
 use super::{Format, footer, guarded};
 use crate::error::{Place, excerpt, refused};
-use crate::part::{Cells, Heading, LONGEST_CELL, Part, Sink, too_long};
+use crate::part::{Cells, Declared, Heading, LONGEST_CELL, Part, Sink, too_long};
 use crate::source::Cursor;
 use crate::{Allowance, Error, Result, Storage};
 
@@ -115,24 +118,26 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
     })?;
     let fields =
         about.schema().fields().iter().enumerate().filter(|(_, field)| !field.data_type().is_nested());
-    let heading = |field: &Field| Heading {
-        name: field.name().trim().into(),
-        storage: storage(field.data_type()),
-        zone: named_zone(field.data_type()),
+    let written = written_schema(&about);
+    let noted =
+        notes::of_pandas(&about).into_iter().filter_map(|it| Some((it.categories()?, it.field_name?)));
+    let noted: HashMap<_, _> = noted.map(|(is_ordered, name)| (name, is_ordered)).collect();
+    let heading = |place: usize, field: &Field| {
+        let (kind, own) = (field.data_type(), written.as_ref().and_then(|it| it.fields().get(place)));
+        let is_ordered = own.and_then(|it| it.dict_is_ordered()).or(noted.get(field.name()).copied());
+        let declared = match (kind, storage(kind), is_ordered) {
+            (DataType::Boolean, ..) => Some(Declared::Truths),
+            (DataType::Timestamp(..) | DataType::Date32 | DataType::Date64, ..) => Some(Declared::Moments),
+            (_, Storage::Text, Some(true)) => Some(Declared::Ordered),
+            (_, Storage::Text | Storage::Exact | Storage::Rounded, Some(_)) => Some(Declared::Categories),
+            _ => None,
+        };
+        // An index of pandas that has no name has none in a CSV file either.
+        let name = if field.name().starts_with("__index_level_") { "" } else { field.name().trim() };
+        Heading { name: name.into(), storage: storage(kind), zone: named_zone(kind), declared }
     };
-    let (plain, header) = fields.map(|(place, field)| (place, heading(field))).unzip();
+    let (plain, header) = fields.map(|(place, field)| (place, heading(place, field))).unzip();
     Ok((Format::Parquet(Parquet { file, about, plain }), header))
-}
-
-/// The types that the columns had in the program that wrote them, if it says.
-fn written_schema(about: &ArrowReaderMetadata) -> Option<Schema> {
-    let encoded = note(about, ARROW_SCHEMA_META_KEY)?;
-    arrow_ipc::convert::try_schema_from_ipc_buffer(&BASE64_STANDARD.decode(encoded).ok()?).ok()
-}
-
-fn note<'a>(about: &'a ArrowReaderMetadata, key: &str) -> Option<&'a str> {
-    let pairs = about.metadata().file_metadata().key_value_metadata()?;
-    pairs.iter().rfind(|pair| pair.key == key)?.value.as_deref()
 }
 
 /// Numbers that stand for something else to the program that wrote them, as pandas' periods do.
@@ -145,19 +150,6 @@ fn refuse_foreign(field: &Field) -> Result<()> {
         ))),
         _ => Ok(()),
     }
-}
-
-/// What pandas notes of a frame.
-#[derive(Deserialize)]
-struct Pandas {
-    columns: Vec<PandasColumn>,
-}
-
-#[derive(Deserialize)]
-struct PandasColumn {
-    field_name: Option<String>,
-    pandas_type: String,
-    numpy_type: String,
 }
 
 /// Offsets say all that there is to say of UTC and of a zone such as `+01:00`.
@@ -188,20 +180,17 @@ fn storage(kind: &DataType) -> Storage {
 }
 
 impl Parquet {
-    pub fn ordered_columns(&self) -> Vec<String> {
-        let schema = written_schema(&self.about);
-        let ordered = schema.iter().flat_map(Schema::fields).filter(|it| it.dict_is_ordered() == Some(true));
-        let of_text = ordered.filter(|it| storage(&simplest(it.data_type())) == Storage::Text);
-        of_text.map(|it| it.name().clone()).collect()
-    }
-
-    /// Whether pandas had text in a column that is now in the names of folders.
-    pub fn had_text(&self, column: &str) -> bool {
-        let frame = note(&self.about, "pandas").and_then(|json| serde_json::from_str::<Pandas>(json).ok());
-        frame.iter().flat_map(|it| &it.columns).any(|it| {
-            it.field_name.as_deref() == Some(column)
-                && (it.pandas_type == "unicode" || it.numpy_type.starts_with("str"))
-        })
+    /// A column that is only in the name of a folder, which gives it this `cell`. It has the type that pandas noted.
+    pub fn partition(&self, name: String, cell: &str) -> Heading {
+        let noted =
+            notes::of_pandas(&self.about).into_iter().find(|it| it.field_name.as_ref() == Some(&name));
+        let storage =
+            if noted.as_ref().is_some_and(PandasColumn::is_text) { Storage::Text } else { Storage::Untyped };
+        let is_word = !cell.is_empty() && cell.parse::<f64>().is_err();
+        let declared = noted
+            .and_then(|it| it.categories())
+            .map(|is_ordered| if is_ordered && is_word { Declared::Ordered } else { Declared::Categories });
+        Heading { name, storage, zone: None, declared }
     }
 
     /// The other columns are not even unpacked.

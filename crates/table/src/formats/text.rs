@@ -73,7 +73,7 @@ pub fn open(
     let headings = header
         .names
         .iter()
-        .map(|name| Heading { name: name.clone(), storage: Storage::Untyped, zone: None })
+        .map(|name| Heading { name: name.clone(), storage: Storage::Untyped, zone: None, declared: None })
         .collect();
     let top = Top::new(&header, &start, options);
     let units = top.units().unwrap_or_default();

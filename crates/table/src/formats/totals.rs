@@ -73,6 +73,8 @@ struct Marked {
     open_their_rows: bool,
     /// The first few different cells from there on. A column of names has many, and one of categories has not.
     different: Vec<String>,
+    /// The first that is marked, and whether another is marked by other words, as `Max` is below `Min`.
+    words: (String, bool),
 }
 
 /// The cells of one column that begin or end with one word for a total or a mean, as `Total North` and `Total South` do.
@@ -83,6 +85,8 @@ struct Series {
     ends: Option<[usize; 2]>,
     /// The first few different ones, each with its place unless it came again.
     labels: BTreeMap<String, Option<Place>>,
+    /// How many name a group that the row above is in.
+    echoes: usize,
 }
 
 impl Series {
@@ -98,10 +102,12 @@ impl Series {
 
     /// Each group has one subtotal, while a category such as `Total nitrogen` comes again.
     /// It stands above its group or below, so one is at an end of the table, beside at most a few grand totals.
-    fn first_subtotal(&self, rows: usize) -> Option<Place> {
+    /// Elsewhere it takes more to tell them from names such as `Mean Chey`. Every district of Mongolia is a `sum`.
+    fn first_subtotal(&self, word: &str, rows: usize) -> Option<Place> {
         let lone = || self.labels.values().flatten().copied();
         let is_at_an_end = self.ends.is_some_and(|[first, last]| first <= 2 || last + 3 >= rows);
-        lone().min().filter(|_| is_at_an_end && lone().count() >= 2 && 2 * self.count < rows)
+        let is_likely = is_at_an_end || self.echoes >= 2 || lone().count() > 3 && word != "sum";
+        lone().min().filter(|_| is_likely && lone().count() >= 2 && 2 * self.count < rows)
     }
 }
 
@@ -112,6 +118,8 @@ pub struct Totals {
     /// By column and word.
     series: BTreeMap<(usize, &'static str), Series>,
     rows: usize,
+    /// The cells of the row above, run together.
+    above: String,
 }
 
 impl Totals {
@@ -125,23 +133,32 @@ impl Totals {
         let filled = row.iter().map(trimmed).enumerate().filter(|(_, cell)| !cell.is_empty());
         for (nth, (column, cell)) in filled.enumerate() {
             if let Some(word) = word_at_an_end(cell) {
-                self.series.entry((column, word)).or_default().add(cell, place, self.rows);
+                let series = self.series.entry((column, word)).or_default();
+                series.add(cell, place, self.rows);
+                let mut others = cell
+                    .split(|it: char| !it.is_alphanumeric())
+                    .filter(|it| !caseless(it).eq_ignore_ascii_case(word));
+                let is_named = others.clone().any(|it| it.len() > 2 && it.contains(char::is_alphabetic));
+                series.echoes += usize::from(is_named && others.all(|it| self.above.contains(it)));
             }
             let Some(mark) = mark(cell, nth == 0).filter(|&mark| nth == 0 || mark >= Mark::Mean) else {
                 continue;
             };
-            let fresh = Marked {
+            let fresh = || Marked {
                 first: place,
                 count: 0,
                 strongest: mark,
                 open_their_rows: true,
                 different: Vec::new(),
+                words: (cell.into(), false),
             };
-            let marked = self.marked.entry((column, mark == Mark::Mention)).or_insert(fresh);
+            let marked = self.marked.entry((column, mark == Mark::Mention)).or_insert_with(fresh);
+            marked.words.1 |= !marked.words.0.eq_ignore_ascii_case(cell);
             marked.count += 1;
             marked.strongest = marked.strongest.max(mark);
             marked.open_their_rows &= nth == 0;
         }
+        row.as_slice().clone_into(&mut self.above);
     }
 
     /// The first that may be a total, in a table of so many `rows`.
@@ -150,13 +167,15 @@ impl Totals {
             if it.strongest == Mark::Mention {
                 return it.count <= 2 && it.first.row + 2 > rows && 2 * it.count < rows;
             }
-            let are_last = it.first.row + it.count > rows && 2 * it.count < rows;
+            // Several statistics may have others among them, whose names are not known.
+            let unknown = if it.words.1 { FEW } else { 0 };
+            let are_last = it.first.row + it.count + unknown > rows && 2 * it.count < rows;
             let are_rare = it.strongest >= Mark::Mean && 4 * it.count <= rows;
             let is_no_category =
                 it.different.len() > FEW || it.count <= FEW && (are_last || it.strongest == Mark::Total);
             (are_last || are_rare) && (it.open_their_rows || is_no_category)
         };
-        let subtotals = self.series.values().filter_map(|it| it.first_subtotal(self.rows));
+        let subtotals = self.series.iter().filter_map(|((_, word), it)| it.first_subtotal(word, self.rows));
         self.marked.values().filter(is_doubtful).map(|it| it.first).chain(subtotals).min()
     }
 }

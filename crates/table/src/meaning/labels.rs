@@ -38,7 +38,7 @@ fn number(label: &Sighting) -> Option<f64> {
 }
 
 impl Column<'_> {
-    fn sightings(&self) -> impl Iterator<Item = Sighting> {
+    pub(super) fn sightings(&self) -> impl Iterator<Item = Sighting> {
         self.census
             .spellings
             .iter()

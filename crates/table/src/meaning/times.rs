@@ -82,6 +82,12 @@ impl Column<'_> {
                 "may be a span of time, and not a time with an offset; write only its start",
             ));
         }
+        let is_too_fine = |label: Sighting| {
+            moments::parse(&label.text, order, orders.len() == 1).is_some_and(|it| it.nanoseconds % 1000 != 0)
+        };
+        if census.wanted.has(&[Use::Occasion]) && self.sightings().any(is_too_fine) {
+            return self.labels();
+        }
         let conversion = Conversion::Moments { order, has_stated: orders.len() == 1 };
         let clock = Clock {
             zoned: calendar.zoneless.is_none(),

@@ -287,6 +287,20 @@ impl Data {
         Ok(())
     }
 
+    /// Fails if a fit had another kind of coordinates, since its range may then be in another unit.
+    pub fn check_sites(&self, fitted: &ColumnOptions) -> Result<(), Error> {
+        let (other, kind) = match self.sites.geographic {
+            true => (&fitted.coordinates, "projected, and these are in degrees"),
+            false => (&fitted.lon_lat, "in degrees, and these are projected"),
+        };
+        if other.is_empty() {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "the fit's sites were {kind}; fit again, or give the parameters as flags if the projected ones are in km"
+        )))
+    }
+
     /// The `covariance` that the user has named, and for two pollutants the one that has them.
     pub fn covariance(&self, covariance: Option<String>) -> Option<String> {
         let both = covariance.iter().map(String::as_str).chain([covariance::Extension::Bivariate.name()]);

@@ -84,7 +84,14 @@ impl Period {
                     }),
                 };
                 let local = times_within((at(first), at(last), midnight.map(at)), *step, &distinct(&shown))?;
-                local.into_iter().map(back).collect::<Result<_, _>>()?
+                let times: Vec<f64> = local.into_iter().map(back).collect::<Result<_, _>>()?;
+                if step.is_none() && leaves_the_hours_of_utc(&own, &shown, &times) {
+                    return Err(invalid(
+                        "the data's times may follow UTC or their own clock, which changes before --period ends; \
+                         give --step for that clock, or write the times in UTC",
+                    ));
+                }
+                times
             }
         };
         note(format_args!("The period has {}", count(times.len() as u64, "time")));
@@ -130,10 +137,25 @@ fn follows_the_clock(own: &[f64], shown: &[f64], step: Option<f64>) -> bool {
         (None, Some(it), Some(step)) if it.step > HOUR => is_whole(step),
         (.., Some(step)) => is_whole(step) || step > HOUR && is_whole(1.0 / step),
         (Some(it), other, None) => {
-            is_whole(it.step) || other.is_none_or(|other| other.count > it.count + 1 && it.step > HOUR)
+            // Data that spans no change of the clock is as even on both.
+            let is_no_evener = |other: Lattice| {
+                other.count > it.count + 1 || other.count == it.count && is_whole(1.0 / it.step)
+            };
+            is_whole(it.step) || other.is_none_or(|other| it.step > HOUR && is_no_evener(other))
         }
         (None, _, None) => false,
     }
+}
+
+/// Whether the data's `own` times part the days of UTC and not those of the clock on which they are `shown`, as a
+/// forecast's do, while some of the `times` do not.
+fn leaves_the_hours_of_utc(own: &[f64], shown: &[f64], times: &[f64]) -> bool {
+    Lattice::through(own).is_some_and(|it| {
+        let parts = (1.0 / it.step).round();
+        let part_days =
+            |times: &[f64]| times.iter().all(|it| (it * parts - (it * parts).round()).abs() <= ROUNDING);
+        parts > 1.0 && part_days(own) && !part_days(shown) && !part_days(times)
+    })
 }
 
 /// Whether evenly spaced `times` may drift against a `clock` of which only some offsets are known. The offsets of the

@@ -1,0 +1,11 @@
+# Formulas compared dates as text
+
+**Found** by independent testing of the clients.
+
+**How it showed.** `day >= "2024-02-15"` went by the letters of `31.01.2024`. In R, `<=` lost that day from Parquet, and `format(day, "%m")` failed.
+
+**Cause.** A formula gets a file's dates as text, so that it can parse or slice them.
+
+**Fix.** Where a formula only compares them with dates, or in R formats them, they become moments. Any other ranking of such text is refused unless the year comes first. Making them moments everywhere would have broken `day.str[:4]` and `as.Date(day, format)`.
+
+**Test.** `tests/bugs/clients/a_files_dates_are_compared_as_text.py`, `tests/bugs/clients/r_computes_with_parquets_moments_as_text.py`.

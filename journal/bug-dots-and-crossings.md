@@ -1,0 +1,11 @@
+# Dots, subtracted columns and crossings in formulas
+
+**Found** by independent testing of the clients.
+
+**How it showed.** Python's `log(PM2.5) ~ .` explained the value by itself, and a dot took in nameless row numbers. `(a + b) * b` lost its square. R read what `. - day` takes out, and failed on crossed comparisons.
+
+**Cause.** Each client left these to its library of formulas, or parsed that library's labels again.
+
+**Fix.** Python says which columns a dot stands for, and follows brackets when it looks for squares. R rewrites a formula without what it subtracts, before anything is read.
+
+**Test.** `tests/bugs/clients/a_dot_explains_the_value_by_itself.py`, `tests/bugs/clients/a_dot_means_other_things_in_python_and_r.py`, `tests/bugs/clients/python_drops_a_square_beside_a_sum.py`, `tests/bugs/clients/r_still_reads_what_a_formula_leaves_out.py`, `tests/bugs/clients/r_fails_on_crossed_comparisons.py`.

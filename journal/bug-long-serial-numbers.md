@@ -1,0 +1,11 @@
+# Long serial numbers merged
+
+**Found** by independent testing of the clients.
+
+**How it showed.** From a CSV file, Python's `C(id % 2)` took rounded numbers. Six regions became four beside a gap. R's `replicate = ~ I(id)` merged labels of 16 digits.
+
+**Cause.** Plain labels kept their digits, but operands and arrays went through doubles, and R spells those with 15 digits.
+
+**Fix.** The reader says when a column has long integers, and Python then asks for their digits. Where only doubles from 2^53 on are left, both clients refuse labels, remainders and tests of equality. Smooth arithmetic, as with nanoseconds, goes on.
+
+**Test.** `tests/bugs/clients/long_serial_numbers_merge.py`.
