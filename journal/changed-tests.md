@@ -333,3 +333,12 @@ One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
 
 `a_long_run_keeps_anothers_evaluation_from_memory` wanted the long evaluation to be `running` when the short one ended. One that has given way is `queued` for a moment more. Either now passes, and it must also be saved in the end.
+
+Three tests asserted the warning that stood in for a right answer: `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` and `test_so_it_is_in_a_stored_dataset` in `test_maps.py`, and
+`test_a_site_that_may_leak_into_its_own_predictions_is_announced` in `test_effects.py`. The same inputs must now give the right numbers and no warning. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend.
+
+| Test of tables | Change |
+|---|---|
+| `test_unused_columns_take_no_memory` | Stricter: the shell has 100 MB again. It sends five parts at once where it sent eight, and grew by 75 to 81 MB in five runs. The cost on a fast network was not measured |
+| ten rows of `test_rasters.py`; `ordered_categories_are_compared_as_text` | Stricter: they demand the answer where a refusal passed |
+| `a_nodata_that_looks_like_data_is_fitted`, `a_rounded_mean_without_a_name_is_fitted` | Their inputs are now refused, and moved to cases of their own. Each has a new input that a sound one equals, and is still expected to fail |
