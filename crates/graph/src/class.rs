@@ -116,6 +116,11 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
         false
     }
 
+    /// The tile that is [made from what this one leaves](ptg::Graph::sequel) on its node.
+    fn sequel(&self, _at: [usize; N]) -> Option<Tile> {
+        None
+    }
+
     /// Whether an idle node [may make the tile](ptg::Graph::may_lend) for its owner.
     fn may_lend(&self, _at: [usize; N]) -> bool {
         false

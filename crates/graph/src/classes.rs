@@ -190,6 +190,10 @@ impl Graph for LikelihoodGraph {
         tile.class.is_self_contained()
     }
 
+    fn sequel(&self, tile: Tile) -> Option<Tile> {
+        self.class(tile).sequel(tile)
+    }
+
     fn has_failed(&self, summary: &Summary) -> bool {
         matches!(summary, Summary::Failed(_))
     }
@@ -327,6 +331,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn last_reader(&self, tile: Tile) -> u64;
     fn is_private(&self, tile: Tile) -> bool;
     fn is_local(&self, tile: Tile) -> bool;
+    fn sequel(&self, tile: Tile) -> Option<Tile>;
     fn may_lend(&self, tile: Tile) -> bool;
     fn priority(&self, tile: Tile, step: usize) -> u64;
     fn progress(&self, tile: Tile) -> f64;
@@ -368,6 +373,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn is_local(&self, tile: Tile) -> bool {
         self.0.is_local(tile.indices())
+    }
+
+    fn sequel(&self, tile: Tile) -> Option<Tile> {
+        self.0.sequel(tile.indices())
     }
 
     fn may_lend(&self, tile: Tile) -> bool {

@@ -67,6 +67,10 @@ impl AnyClass for Second {
         self.class.is_local(tile)
     }
 
+    fn sequel(&self, tile: Tile) -> Option<Tile> {
+        self.class.sequel(tile).map(|sequel| self.named(sequel))
+    }
+
     /// None has only one step.
     fn may_lend(&self, _: Tile) -> bool {
         false

@@ -139,17 +139,19 @@ impl Class {
         Tile { class: self, indices: std::array::from_fn(index), is_second: false }
     }
 
-    /// Whether its tiles take much work, and hold all of it that later tasks need. Those of `Halo` or `Residual`, say, also
-    /// leave something on their node, so an heir must make them itself.
+    /// Whether its tiles take much work, and hold all of it that later tasks need. Those of `Halo`, say, also
+    /// leave something on their node, so an heir must make them itself. A `Residual` does so only for its sequel.
     pub(super) fn is_self_contained(self) -> bool {
         use Class::*;
         let of_the_factor = [Factor, Outline, Weights, Branch, Patch, Band, Coarse, ExtendedFactor, Round];
         let of_the_check =
             [Whiten, Back, Check, Probes, Product, Share, SpanProduct, PatchCheck, ExtendedProduct];
         let parts = [WhitenPart, BackPart, CheckPart, KrigePart, PatchProbes, Package, Distant];
+        let of_residuals = [SolutionSize, Residual, SpanSums];
         let of_rounding = [Form, EntryErrors, Retrace];
         let of_queries = [Inverse, InverseTrace, PatchTrace, DerivativeForm, Krige, Kriged, MapBatch];
-        let all: [&[Self]; _] = [&of_the_factor, &of_the_check, &parts, &of_rounding, &of_queries];
+        let all: [&[Self]; _] =
+            [&of_the_factor, &of_the_check, &parts, &of_residuals, &of_rounding, &of_queries];
         all.iter().any(|classes| classes.contains(&self))
     }
 }

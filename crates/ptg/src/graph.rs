@@ -84,9 +84,15 @@ pub trait Graph: Sized + 'static {
     }
 
     /// Whether an heir may take a copy of this tile in place of making it again. Its tasks must leave nothing on their
-    /// node that later tasks cannot do without.
+    /// node that later tasks cannot do without, except those of its [sequel](Self::sequel).
     fn is_portable(&self, _tile: Self::Tile) -> bool {
         false
+    }
+
+    /// The one portable tile that is made from what this one leaves on its node. It must have the same home and the next
+    /// rank. An heir takes copies of both, or makes the first again.
+    fn sequel(&self, _tile: Self::Tile) -> Option<Self::Tile> {
+        None
     }
 
     /// Whether this summary says that its tile could not be made. An heir then tries for itself.

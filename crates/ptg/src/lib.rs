@@ -13,6 +13,6 @@ mod slice;
 
 pub use engine::{Cellar, Engine, Limits, Room, Stall};
 pub use graph::{Form, Graph, Inputs, Kernel, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint};
-pub use placement::{Grid, Handover, Home, Node, Ownership, USUAL_STRANDS};
+pub use placement::{Grid, Handover, Home, Node, Ownership, USUAL_STRANDS, calls_for_spares};
 pub use protocol::{Action, Note, Order};
 pub use slice::Slice;

@@ -62,6 +62,11 @@ pub struct Handover {
     pub heirs: Vec<Node>,
 }
 
+/// Whether a gang that began with so many `nodes` keeps spares of its tiles after these `losses`.
+pub fn calls_for_spares(losses: usize, nodes: usize) -> bool {
+    losses >= (nodes / 2).max(1)
+}
+
 /// Who owns what, as one node knows it. All nodes apply the same handovers in the same order, each in its own time.
 #[derive(Clone, Debug)]
 pub struct Ownership {

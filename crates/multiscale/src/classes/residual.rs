@@ -57,6 +57,10 @@ impl TaskClass<1> for Residuals {
         Stage::Residual.rank(span, 0, 0)
     }
 
+    fn sequel(&self, [span]: [usize; 1]) -> Option<Tile> {
+        (span < self.context.shape.spans.count()).then(|| Class::SpanSums.at([span]))
+    }
+
     fn steps(&self, [span]: [usize; 1]) -> usize {
         self.terms[span].len() + 1
     }

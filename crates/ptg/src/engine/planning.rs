@@ -52,8 +52,8 @@ impl<K: Kernel> Engine<K> {
         while let Some(tile) = self.lanes[lane].next(self.limits.open_tiles) {
             if !self.expects_spare(tile) || self.chains.contains_key(&tile) {
                 self.open(tile, lane);
-            } else if self.lanes[lane].open == 0 && self.spares.has(tile) {
-                match self.spares.take(tile) {
+            } else if self.lanes[lane].open == 0 && self.has_spare_in_hand(tile) {
+                match self.spares.take(tile, self.graph.sequel(tile)) {
                     Some((summary, data)) => self.publish(tile, summary, data),
                     None => self.open(tile, lane),
                 }

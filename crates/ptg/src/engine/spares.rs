@@ -79,14 +79,18 @@ impl<K: Kernel> Default for Spares<K> {
 }
 
 impl<K: Kernel> Spares<K> {
-    pub fn take(&mut self, tile: Tile<K>) -> Option<Spare<K>> {
+    /// Nothing unless the spare of any `sequel` is sure to be had too.
+    pub fn take(&mut self, tile: Tile<K>, sequel: Option<Tile<K>>) -> Option<Spare<K>> {
+        if let Some(sequel) = sequel {
+            self.held.insert(sequel, self.get(sequel)?);
+        }
         let spare = self.get(tile);
         self.held.remove(&tile);
         self.stowed.remove(&tile);
         spare
     }
 
-    pub fn has(&self, tile: Tile<K>) -> bool {
+    fn has(&self, tile: Tile<K>) -> bool {
         self.held.contains_key(&tile) || self.stowed.contains_key(&tile)
     }
 
@@ -125,7 +129,7 @@ impl<K: Kernel> Spares<K> {
 impl<K: Kernel> Engine<K> {
     /// Whether the run has lost so many nodes that its members keep spares of each other's tiles.
     pub fn keeps_spares(&self) -> bool {
-        self.ownership.version() >= (self.graph.nodes() / 2).max(1)
+        crate::calls_for_spares(self.ownership.version(), self.graph.nodes())
     }
 
     /// Says how much memory is left for those.
@@ -166,6 +170,12 @@ impl<K: Kernel> Engine<K> {
             && (self.spares.has(tile)
                 || wanted.contains_key(&(self.graph.rank(tile), tile))
                 || !unheard.is_empty() && may_be_elsewhere())
+    }
+
+    /// Whether it has one, and waits for none of its sequel.
+    pub(super) fn has_spare_in_hand(&self, tile: Tile<K>) -> bool {
+        let is_settled = |sequel| self.spares.has(sequel) || !self.expects_spare(sequel);
+        self.spares.has(tile) && self.graph.sequel(tile).is_none_or(is_settled)
     }
 
     /// Forgets the spare of a tile that this node makes itself, or that cannot be had.

@@ -28,7 +28,7 @@ pub struct Damaged {
     pub demand: Demand,
     /// The members that may join it. They have never been in it, and compute the same bits.
     pub eligible: Vec<MemberId>,
-    /// Whether it waits for a node to join, if its members lack room. The [leader](super::History::time_vacancies) says so.
+    /// Whether it waits for a node to join, if its members lack room or are too few. The [leader](super::History::time_vacancies) says so.
     pub is_patient: bool,
 }
 
@@ -70,25 +70,32 @@ impl Damaged {
         // Neighbours in the gang have neighbouring sites, and so already hold much of what the work reads.
         heirs.sort_by_cached_key(|&place| (self.strands_of(place), place.abs_diff(from)));
         let (count, node_at) = (heirs.len(), |place: usize| self.gang[place].and_then(|id| nodes.get(&id)));
-        let has_room = |place: usize, heirs: usize| {
-            let strands = self.strands_of(place) + self.strands_of(from).div_ceil(heirs);
+        let has_room = |place: usize, heirs: usize, copies: usize| {
+            let strands = copies * (self.strands_of(place) + self.strands_of(from).div_ceil(heirs));
             node_at(place).is_some_and(|node| self.bytes_of(strands) <= free(node) + self.tenant.memory)
         };
-        let is_crowded = !heirs.iter().all(|&place| has_room(place, count));
+        // A gang never grows again, so it should not shrink to members that have no room for its spares.
+        let copies = 1 + usize::from(ptg::calls_for_spares(self.handovers.len() + 1, self.width));
+        let is_crowded = !heirs.iter().all(|&place| has_room(place, count, copies));
         if let Some(joiner) = self.joiner(nodes, is_crowded) {
             // A member that has other runs does not idle while the joiner works.
             heirs.retain(|&place| {
                 let would_idle = node_at(place).is_some_and(|node| node.runs.len() == 1);
-                would_idle && self.strands_of(place) <= USUAL_STRANDS && has_room(place, count + 1)
+                would_idle && self.strands_of(place) <= USUAL_STRANDS && has_room(place, count + 1, 1)
             });
             nodes.get_mut(&joiner)?.runs.push(self.tenant);
             heirs.insert(0, self.gang.len());
             self.gang.push(Some(joiner));
-        } else if is_crowded && self.is_patient {
+        } else if (is_crowded || self.hangs_by_one()) && self.is_patient {
             return None;
         }
         heirs.truncate(MOST_HEIRS);
         Some(Handover { from, heirs })
+    }
+
+    /// Whether it has had losses before, and the next would take all its work.
+    pub(super) fn hangs_by_one(&self) -> bool {
+        self.gang.iter().flatten().count() == 1 && !self.handovers.is_empty()
     }
 
     /// About how many strands of the work a place has.

@@ -27,6 +27,8 @@ const PREPARATION: Duration = Duration::from_secs(15);
 /// A run whose members lack room for a lost one's work waits this long for another node, or a quarter of its forecast if that is
 /// shorter. If they run out of memory, it starts again.
 const VACANCY: Duration = Duration::from_secs(15);
+/// One that repeated losses have left with one member waits at least this long. A new leader hears of the others in that time.
+const VACANCY_BESIDE_ONE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct History {
@@ -150,7 +152,8 @@ impl History {
         self.vacancies.retain(|&run, _| runs.iter().any(|it| it.tenant.run == run));
         for run in runs {
             let since = *self.vacancies.entry(run.tenant.run).or_insert(now);
-            run.is_patient = now - since < VACANCY.min(Duration::from_millis(run.share()) / 4);
+            let least = if run.hangs_by_one() { VACANCY_BESIDE_ONE } else { Duration::ZERO };
+            run.is_patient = now - since < (Duration::from_millis(run.share()) / 4).clamp(least, VACANCY);
         }
     }
 

@@ -97,6 +97,37 @@ fn a_run_whose_members_lack_room_waits_a_while_for_a_new_node() {
     }
 }
 
+/// Whether the leader would name heirs for the vacant places as soon as it saw them.
+fn names_heirs_at_once(state: &State, mut nodes: Vec<crate::admission::Node>) -> bool {
+    let mut damaged = state.damaged_runs();
+    crate::admission::History::default().time_vacancies(&mut damaged, std::time::Instant::now());
+    !appoint_heirs(damaged, &mut nodes).is_empty()
+}
+
+#[test]
+fn so_does_one_whose_members_have_room_for_the_work_but_not_for_its_spares() {
+    for (bytes, has_room) in [(600, true), (1_500, false)] {
+        let mut state = State::sample(3);
+        state.send(1).unwrap();
+        state.active.get_mut(&1).unwrap().waiting.last_entry().unwrap().get_mut().demand.bytes = bytes;
+        state.place(0, &[1, 2, 3]);
+        state.take(Command::Evict(vec![1])).unwrap();
+        assert_eq!(names_heirs_at_once(&state, state.nodes()), has_room);
+    }
+}
+
+#[test]
+fn so_does_one_that_a_second_loss_has_left_with_one_member() {
+    let mut state = State::sample(3);
+    let run = state.launch(&[1, 2, 3]);
+    state.take(Command::Evict(vec![1])).unwrap();
+    state.repair(run);
+    state.take(Command::Evict(vec![2])).unwrap();
+    assert!(!names_heirs_at_once(&state, state.nodes()));
+    state.take(Command::Join(member(11))).unwrap();
+    assert!(names_heirs_at_once(&state, state.nodes()));
+}
+
 #[test]
 fn an_evaluation_that_has_lost_every_node_shuns_only_the_last() {
     let mut state = State::sample(3);
