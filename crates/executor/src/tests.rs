@@ -317,6 +317,7 @@ fn a_critical_path_goes_first_but_does_not_take_another_owners_share() {
 
 #[test]
 fn an_older_run_has_more_of_its_owners_share_and_none_of_anothers() {
-    let beside = |owner| served_next(&[(0, Quirk::None, 1.2), (owner, Quirk::None, 1.0)]);
+    let beside =
+        |owner| served_next(&[(0, Quirk::None, 1.2), (owner, Quirk::None, 1.0), (0, Quirk::None, 1.0)]);
     assert_eq!([beside(0), beside(1)], [0, 1]);
 }

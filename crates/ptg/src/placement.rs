@@ -64,7 +64,7 @@ pub struct Handover {
 
 /// Whether a gang that began with so many `nodes` keeps spares of its tiles after these `losses`.
 pub fn calls_for_spares(losses: usize, nodes: usize) -> bool {
-    losses >= (nodes / 2).max(1)
+    2 * losses >= nodes
 }
 
 /// Who owns what, as one node knows it. All nodes apply the same handovers in the same order, each in its own time.

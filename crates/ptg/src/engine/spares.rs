@@ -1,7 +1,7 @@
 //! Second copies of finished tiles, for a run that outlasts its nodes.
 //!
 //! An heir usually makes a lost node's tiles again. If nodes are lost faster than that can be done, the run never ends. So
-//! once it has lost half as many as it began with, rounded down, each member keeps a *spare* of the [portable](Graph::is_portable) tiles
+//! once it has lost half as many as it began with, each member keeps a *spare* of the [portable](Graph::is_portable) tiles
 //! of the member before it. An heir fetches those, and makes only the rest.
 //!
 //! A tile has the same bits wherever it is made, so a spare is never out of date. And any tile can still be made again, so

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::*;
 
-/// Of three nodes, the first has both tiles. Tile 0 is local, and tile 1 reads it. Its data is this count.
+/// Of two nodes, the first has both tiles. Tile 0 is local, and tile 1 reads it. Its data is this count.
 #[derive(Clone, Default)]
 struct Local(Arc<()>);
 
@@ -14,7 +14,7 @@ impl Graph for Local {
     type Summary = ();
     type Format = ();
     type Task = ();
-    fn nodes(&self) -> usize { 3 }
+    fn nodes(&self) -> usize { 2 }
     fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = usize> + Send> { Box::new((0..2).filter(move |_| node == 0)) }
     fn home(&self, strand: usize) -> Home { Home { node: 0, strand } }
     fn rank(&self, tile: usize) -> u64 { tile as u64 }

@@ -211,13 +211,14 @@ impl<'a> Cluster<'a> {
         }
         let mut gang = self.best_connected(open, queue, width, footprint(&job.demand, width));
 
-        // A gang goes at the pace of its slowest member, so it is widened only while that makes it faster.
+        // A gang goes at the pace of its slowest member, so it is widened only while that makes it faster, or lets it last.
         let (mut room, mut slowest, mut best) = (u64::MAX, u64::MAX, None);
         for (&i, width) in gang.iter().zip(1..) {
             (room, slowest) = (room.min(room_on(i)), slowest.min(self.pace(i, queue.fit, gang.len())));
             if width >= narrowest && room >= footprint(&job.demand, width) {
                 let pace = if job.forced.is_some() { 1 } else { slowest };
-                best = best.max(Some((pace * width as u64, Reverse(width))));
+                let lasts = width >= job.narrowest_that_lasts();
+                best = best.max(Some(((lasts, pace * width as u64), Reverse(width))));
             }
         }
         gang.truncate(best?.1.0);

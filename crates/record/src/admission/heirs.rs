@@ -74,8 +74,8 @@ impl Damaged {
             let strands = copies * (self.strands_of(place) + self.strands_of(from).div_ceil(heirs));
             node_at(place).is_some_and(|node| self.bytes_of(strands) <= free(node) + self.tenant.memory)
         };
-        // A gang never grows again, so it should not shrink to members that have no room for its spares.
-        let copies = 1 + usize::from(ptg::calls_for_spares(self.handovers.len() + 1, self.width));
+        // A gang never grows again, so it should not shrink to members that would have no room for spares after the next loss.
+        let copies = 1 + usize::from(ptg::calls_for_spares(self.handovers.len() + 2, self.width));
         let is_crowded = !heirs.iter().all(|&place| has_room(place, count, copies));
         if let Some(joiner) = self.joiner(nodes, is_crowded) {
             // A member that has other runs does not idle while the joiner works.
