@@ -1,6 +1,7 @@
-"""One of three voters restarts just after another's port has been closed. It may vote again only once it has heard both other disks.
+"""One of three voters restarts just after another's port has been closed.
 
-The closed one still calls out, so it can be heard. The cluster must serve again while that port stays closed.
+It may vote again only once it has heard both other disks. The closed one still calls out, so it can be heard.
+The cluster must serve again while that port stays closed.
 """
 
 from _firewalled_nodes import Wired

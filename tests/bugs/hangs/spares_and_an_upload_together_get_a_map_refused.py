@@ -1,5 +1,5 @@
-"""Two nodes of three restart in turn under a map. The disks have 100 MiB free. Meanwhile an analyst uploads tables, 70 MiB
-at most, and the map's file takes under 1 MiB. All of that fits, so the map must be saved.
+"""Two nodes of three restart in turn under a map. The disks have 100 MiB free. Meanwhile an analyst uploads tables,
+70 MiB at most, and the map's file takes under 1 MiB. All of that fits, so the map must be saved.
 
 Spares of tiles take half the free room, and never give any of it back. So the later uploads are refused, and the map
 fails for good at its very end, for want of the room that its own spares hold. In the control no node restarts.
@@ -28,6 +28,9 @@ def outcome(restarts):
         def look():
             return patiently(lambda: nodes.request("GET", f"/v1/fits/{fit}/evaluations/0"), 30)
 
+        def is_taken(nth):
+            return isinstance(patiently(lambda: nodes.upload(TABLE + b"0.5,0.5,0.%d1\n" % nth), 2), str)
+
         def free():
             return [os.statvfs(nodes.data(node)).f_bavail >> 8 for node in ALL]
 
@@ -41,10 +44,12 @@ def outcome(restarts):
             wait_until(lambda: patiently(nodes.status, 30)["can_lose"]["nodes"], "a node to spare")
             nodes.kill(node)
             nodes.restart(node)
-        wait_until(lambda: sorted(free())[1] < 60 or look().get("progress", 1) > (0.8 if restarts else 0.2), "spares", 600)
+        wait_until(
+            lambda: sorted(free())[1] < 60 or look().get("progress", 1) > (0.8 if restarts else 0.2), "spares", 600
+        )
         print("free MiB before the uploads", free(), look().get("progress"))
         taken = 0
-        while taken < COUNT and isinstance(patiently(lambda: nodes.upload(TABLE + b"0.5,0.5,0.%d1\n" % taken), 2), str):
+        while taken < COUNT and is_taken(taken):
             taken += 1
         print("free MiB after them", free(), look().get("progress"))
         wait_until(lambda: look()["state"] in ("saved", "failed"), "its end", 600)

@@ -1,6 +1,7 @@
 """One analyst's evaluation that fills the only node keeps another's waiting until it ends, however long that takes.
 
-Only a quota of seconds bounds that, and there is none by default. In a right program the short one ends first, and the long one is still saved.
+Only a quota of seconds bounds that, and there is none by default.
+In a right program the short one ends first, and the long one is still saved.
 """
 
 import tempfile
@@ -18,4 +19,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, flags=["--memor
     assert (ended := cluster.evaluate(short, POINT))["state"] == "saved", ended
     state = look(cluster, long, 0, token=bob)["state"]
     end = cluster.result(long, 0, seconds=1800)["state"]
-verdict(state not in ("queued", "running") or end != "saved", f"when the short one ended, the long one was {state}, and then {end}")
+verdict(
+    state not in ("queued", "running") or end != "saved",
+    f"when the short one ended, the long one was {state}, and then {end}",
+)
