@@ -6,4 +6,4 @@
 
 **Fix.** A file that lacks room has all of the node's spares on disk emptied first (`node/src/datasets/room.rs`). Any tile can be made again.
 
-**Test.** `hangs/spares_and_an_upload_together_get_a_map_refused`.
+**Test.** `only_a_dispensable_draft_is_emptied_for_a_file_that_lacks_room`, in `node`. In `hangs/spares_and_an_upload_together_get_a_map_refused` the gang now stays wide enough that its spares may not reach the disk.

@@ -305,6 +305,15 @@ mod tests {
     }
 
     #[test]
+    fn only_a_dispensable_draft_is_emptied_for_a_file_that_lacks_room() {
+        let draft = || Draft::new(std::env::temp_dir(), None);
+        let mut drafts = [draft(), draft().dispensable()];
+        drafts.iter_mut().for_each(|it| it.append(&vec![1; 1 << 20]).unwrap());
+        assert!(check_room(&std::env::temp_dir(), 1 << 60).is_err());
+        assert_eq!(drafts.map(|it| it.content().size()), [1 << 20, 0]);
+    }
+
+    #[test]
     fn without_a_disk_it_stays_in_memory() {
         let file = large("/dev/null/folder".into());
         assert_eq!(io::copy(&mut file.reader(), &mut io::sink()).unwrap(), 70_000_000);
