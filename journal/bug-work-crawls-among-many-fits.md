@@ -19,7 +19,7 @@ Each row is one such run, on four cores that the clients and other work shared. 
 | Equal parts | 66 s | 93 s | 7 s | broken 3 times |
 | **Half to the oldest** | 26 s | 46 s | 10 s | kept |
 | By 1/rank, with spares from the first loss | 37 s | 72 s | 17 s | broken |
-| Halved for each rank, likewise | 34 s | 68 s | 23 s | not judged |
+| Halved for each rank, likewise | 34 s | 68 s | 23 s | kept, just |
 
 The last two ran on busier cores, so they are not shown to be worse. We chose the rule whose cost has the lowest bound: no fit gets under half of an equal part.
 

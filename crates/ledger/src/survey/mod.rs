@@ -13,6 +13,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -47,7 +48,7 @@ pub enum Question {
     /// Asks nothing, but says that the node at this address has a log that the gate may need.
     Witness(SocketAddr),
     /// Asks nothing, but answers a [`Statement::Summons`].
-    Deposition { witness: SocketAddr, nonce: u64, testimony: bytes::Bytes },
+    Deposition { witness: SocketAddr, nonce: u64, testimony: Bytes },
 }
 
 #[derive(Serialize, Deserialize)]
