@@ -283,6 +283,10 @@ def faults(draw):
     """Prints how a draw fares, and returns what was wrong."""
     outcomes, lines = climb(draw), [str(draw)]
     found = list(disagreements(draw, outcomes)) if draw.can_be_planned else []
+    if draw.can_be_planned and (planned := draw.planned()) < LARGEST and planned not in outcomes:
+        outcomes[planned] = attempt(draw, planned)
+        if outcomes[planned].state == "too_large":
+            found.append(f"a plan accepts {planned} MiB")
     for mebibytes, (state, message, peak, lingered) in outcomes.items():
         lines.append(f"{mebibytes} MiB: {state}, peak {peak}, {lingered:.1f} s; {message}")
         if peak > mebibytes:
