@@ -18,7 +18,7 @@ The choice of voters is unchanged, and so is who may vote. The gate takes three 
 [Voters that move in turn](bug-moved-voters.md) needed only a truer readiness.
 
 **What it costs.** Some pairs of faults that used to end in a wait now end as they always did with three voters. An old copy of one voter, an empty second and a third that has been down since before that copy are, byte for byte,
-the first row's case, and so deny what was saved after the copy. The same goes for an old copy beside a stranger, or beside a second old copy at a new address. Each takes two bad disks.
+the first row's case, and so deny what was saved after the copy. The same goes for an old copy beside a stranger, or beside a second old copy at a new address. Each takes two bad disks. They [wait again](bug-two-bad-disks.md), unless the old disk was rolled back in place.
 The stranger's word is not authenticated. A local pair syncs once more before an answer. A node that refuses its folder exits one failure timeout later.
 A folder learns its address at its first start under format 19, so it must not move at that very start.
 

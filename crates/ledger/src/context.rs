@@ -66,6 +66,7 @@ pub struct Context {
     pub address: SocketAddr,
     pub disk: DiskId,
     pub dir: PathBuf,
+    pub has_a_new_folder: bool,
     /// The cluster that the node's key names. A cluster of one has no key.
     pub cluster: Option<ClusterId>,
     /// Whether the ledger's file has been read since the start, so that the folder is known to be of this history.
@@ -111,6 +112,7 @@ impl Context {
             endpoint,
             disk: folder.disk(),
             dir: folder.dir().to_owned(),
+            has_a_new_folder: folder.is_new,
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),
             is_muffled: AtomicBool::default(),
@@ -153,11 +155,23 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
-        if !self.dissent.refuses(self.address, &self.directory, &theirs.directory) {
+        if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
+            && !self.leaves_it_to_the_voters(&theirs.directory)
+        {
             self.learn(&theirs.directory);
         }
         self.dissent.hear(&self.directory, theirs.from, theirs.directory.lineage, theirs.refused);
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
+    }
+
+    /// A node without a vote does not leave a living leader for a rival recovery, which that leader may yet refuse.
+    fn leaves_it_to_the_voters(&self, theirs: &Directory) -> bool {
+        let is_led = self.is_led();
+        let ours = self.directory.borrow();
+        let is_rival = |(ours, theirs): (Lineage, Lineage)| ours != theirs && !theirs.descends_from(ours);
+        is_led
+            && !ours.voters.contains(&self.address)
+            && ours.lineage.zip(theirs.lineage).is_some_and(is_rival)
     }
 
     /// Whether this node can neither work nor vote: its ledger's disk has stopped answering, or it [is muffled](Self::is_muffled).

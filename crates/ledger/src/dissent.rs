@@ -19,20 +19,29 @@ use crate::raft::Entry;
 pub struct Dissent {
     /// The store that was last opened. Its log counts while it is closed too, as when the node stops or its disk is full.
     store: Mutex<Option<Store>>,
-    /// The recovery that this node refuses, and its voters.
-    refused: Mutex<Option<(Lineage, Vec<SocketAddr>)>>,
+    /// The recovery that this node refuses.
+    refused: Mutex<Option<Directory>>,
     /// The node that refuses this one's.
     objector: watch::Sender<Option<SocketAddr>>,
 }
 
 impl Dissent {
     pub fn refused(&self) -> Option<Lineage> {
-        self.refused.lock().as_ref().map(|(recovery, _)| *recovery)
+        self.refused.lock().as_ref()?.lineage
     }
 
     /// The voters of the recovery that it refuses.
     pub fn refused_voters(&self) -> Vec<SocketAddr> {
-        self.refused.lock().as_ref().map(|(_, voters)| voters.clone()).unwrap_or_default()
+        self.refused.lock().as_ref().map(|recovery| recovery.voters.clone()).unwrap_or_default()
+    }
+
+    /// For a recovery that has had no leader, and refuses a later one that has had none either and has kept less. The operator
+    /// has then recovered both, so this gives the directory with which ours replaces that one.
+    pub fn outbid(&self, ours: &Directory) -> Option<Directory> {
+        let theirs = self.refused.lock().clone()?;
+        let (own, rival) = ours.lineage.zip(theirs.lineage)?;
+        (ours.is_unused() && theirs.is_unused() && own.kept_more_than(rival) && self.objector().is_none())
+            .then(|| Directory { lineage: Some(own.replacing(rival)), ..ours.clone() })
     }
 
     pub fn objector(&self) -> Option<SocketAddr> {
@@ -82,9 +91,8 @@ impl Dissent {
         if !store.is_some_and(|store| has_more(&store.contents(), &ours, theirs)) {
             return false;
         }
-        let recovery = theirs.lineage.map(|lineage| (lineage, theirs.voters.clone()));
-        let before = std::mem::replace(&mut *self.refused.lock(), recovery);
-        if before.map(|(recovery, _)| recovery) != theirs.lineage {
+        let before = self.refused.lock().replace(theirs.clone());
+        if before.and_then(|recovery| recovery.lineage) != theirs.lineage {
             tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(me));
         }
         true
@@ -132,8 +140,9 @@ fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
     let logged = contents.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);
     let last = logged.map(|entry| entry.log_id).max(contents.purged);
-    let is_lacking = |((ours, theirs), last): ((Lineage, _), _)| ours.is_cut_short_by(theirs, last);
-    !contents.is_unused()
-        && contents.directory.lineage == ours.lineage
+    let is_lacking = |((ours, theirs), last): ((Lineage, Lineage), _)| {
+        !(contents.is_unused() && theirs.descends_from(ours)) && ours.is_cut_short_by(theirs, last)
+    };
+    contents.directory.lineage == ours.lineage
         && ours.lineage.zip(theirs.lineage).zip(last).is_some_and(is_lacking)
 }

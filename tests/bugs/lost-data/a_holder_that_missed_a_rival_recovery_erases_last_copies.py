@@ -6,26 +6,17 @@ It erases them. Across a missed recovery, a copy's date is compared without the 
 deleted files of this history. In the control, the survivors' logs differ.
 """
 
-import contextlib
 import re
 import time
 
+from _rival_recoveries import held, upload_tables, with_a_holder, worker_beside
 from _storage_nodes import Nodes, patiently
 from cluster import wait_until
 from samples import POINT, sites
 from verdict import verdict
 
-TABLES = [sites(30, seed) for seed in range(2, 10)]
-
 
 def kept(are_alike):
-    def held(folder):
-        found = 0
-        for path in nodes.data(holder).glob(f"{folder}/*"):
-            with contextlib.suppress(FileNotFoundError):
-                found += path.read_bytes() in TABLES
-        return found
-
     def recover(*voters):
         return re.search(r"log entry (\d+)", nodes.recover(*voters).stdout)[1]
 
@@ -40,16 +31,13 @@ def kept(are_alike):
         nodes.wipe(0)
         last_entry = recover(2, 3, 4)
         nodes.restart(2, 3, 4, 5)
-        wait_until(lambda: not nodes.status(2)["can_lose"]["voters_are_moving"], "the voters to rest")
-        (holder,) = [node for node, it in nodes.ids(2).items() if it not in nodes.status(2)["voters"]]
-        for table in TABLES:
-            assert isinstance(patiently(lambda table=table: nodes.upload(table, holder), 30), str)
+        holder = worker_beside(nodes, 2)
+        upload_tables(nodes, holder)
         time.sleep(1)
         nodes.kill(2, 3, 4, 5)
         nodes.wipe(*{2, 3, 4, 5} - {holder})
-        if not (before := held("datasets")):
-            # By the chance of its address it is in no team, so the scene is set again.
-            return kept(are_alike)
+        if not (before := held(nodes, holder, "datasets")):
+            return None
         assert (recover(1, 0) == last_entry) == are_alike
         nodes.restart(0, 1)
         fit = nodes.new_fit(nodes.upload(sites(50)))
@@ -60,12 +48,12 @@ def kept(are_alike):
         recover(1, 0)
         nodes.restart(0, 1)
         nodes.restart(holder)
-        wait_until(lambda: not held("datasets"), "the sweep")
+        wait_until(lambda: not held(nodes, holder, "datasets"), "the sweep")
         time.sleep(1)
-        return held("datasets.superseded"), before
+        return held(nodes, holder, "datasets.superseded"), before
 
 
-aside, last = kept(are_alike=False)
+aside, last = with_a_holder(kept, are_alike=False)
 assert aside == last, "the control"
-aside, last = kept(are_alike=True)
+aside, last = with_a_holder(kept, are_alike=True)
 verdict(aside != last, f"of {last} last copies of acknowledged uploads, {aside} were set aside; right is all")

@@ -7,8 +7,8 @@ log aside, waits for the dead voters, and `cholla recover` then finds no log. In
 
 import time
 
+from _rival_recoveries import worker_beside
 from _storage_nodes import Nodes, patiently
-from cluster import wait_until
 from samples import POINT, sites
 from verdict import verdict
 
@@ -27,8 +27,7 @@ def after_two_recoveries(lagging):
         assert nodes.recover(2, 3, 4).returncode == 0
         nodes.restart(2, 3, 4)
         nodes.restart(5)
-        wait_until(lambda: not nodes.status(2)["can_lose"]["voters_are_moving"], "the voters to rest")
-        (worker,) = [node for node, it in nodes.ids(2).items() if it not in nodes.status(2)["voters"]]
+        worker = worker_beside(nodes, 2)
         time.sleep(2)
         nodes.kill(2, 3, 4, 5)
         nodes.wipe(*{2, 3, 4, 5} - {worker})

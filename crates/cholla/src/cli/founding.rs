@@ -225,8 +225,14 @@ pub fn recover(RecoverOptions { data, voters, .. }: &RecoverOptions, output: Out
     let voters = resolve_voters(voters)?;
     let kept =
         ledger::force_recovery(data, &voters).map_err(cannot(format!("recover {}", data.display())))?;
+    let source = match kept.was_set_aside {
+        true => {
+            ", from the log that this node had set aside; it lacks all that was saved since an earlier recovery"
+        }
+        false => "",
+    };
     let message = format!(
-        "Recovered {}, up to log entry {}. Start every node, with this one among its seeds. Work goes on once all of \
+        "Recovered {}, up to log entry {}{source}. Start every node, with this one among its seeds. Work goes on once all of \
          {} are up.",
         count(kept.saved, "saved evaluation"),
         kept.index,

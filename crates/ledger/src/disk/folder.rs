@@ -19,6 +19,7 @@ const HALTED: &str = "second-cluster";
 #[derive(Default)]
 pub struct Folder {
     dir: PathBuf,
+    pub(crate) is_new: bool,
     cluster: Option<ClusterId>,
     /// A member whose disk is full or failing starts without one.
     pub(crate) store: Option<Store>,
@@ -28,7 +29,8 @@ impl Folder {
     /// Opens the ledger's file, and fails if the folder does not go with what the node was started with.
     pub async fn open(dir: &Path, launch: Launch) -> io::Result<Self> {
         tokio::fs::create_dir_all(dir).await?;
-        if !Store::exists(dir) {
+        let is_new = !Store::exists(dir);
+        if is_new {
             // A node that is started too soon must leave no file in the way of `cholla init`.
             decide(launch, &Holding::Nothing).map_err(io::Error::other)?;
         }
@@ -41,7 +43,7 @@ impl Folder {
             Err(error) => (Holding::Unreadable(error.to_string()), None),
         };
         let cluster = close_if_refused(launch, &holding, store.as_ref()).await?;
-        Ok(Self { dir: dir.to_owned(), cluster, store })
+        Ok(Self { dir: dir.to_owned(), is_new, cluster, store })
     }
 
     /// The cluster whose member the node is, or `None` if it is a cluster of one.

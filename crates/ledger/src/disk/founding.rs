@@ -14,6 +14,7 @@ use super::archive;
 use super::folder::holding;
 use super::machine::Applied;
 use super::store::{Store, Write};
+use crate::clock::time_of_day;
 use crate::directory::{Directory, Lineage};
 use crate::identity::{ClusterId, Holding};
 use crate::raft::{Entry, LogId, Vote};
@@ -75,6 +76,8 @@ pub struct Recovered {
     pub index: u64,
     /// Evaluations saved.
     pub saved: u64,
+    /// Whether the folder's only log was one that it had set aside for an earlier recovery.
+    pub was_set_aside: bool,
 }
 
 /// Makes a stopped voter's data folder the whole truth, and names new `voters`, of which its node must be one. Blocks.
@@ -83,16 +86,25 @@ pub struct Recovered {
 /// node that later meets this one sets its own log aside and joins, unless it has results that this folder lacks. Then
 /// it keeps its log, and this node takes no work.
 pub fn force_recovery(dir: impl AsRef<Path>, voters: &[SocketAddr]) -> io::Result<Recovered> {
-    offline(dir.as_ref(), async move |store| {
+    let dir = dir.as_ref();
+    let (has_log, latest_known) = offline(dir, async |store| {
+        let contents = store.contents();
+        Ok((contents.last_log_id().is_some(), contents.directory.lineage.max(contents.refused)))
+    })?;
+    // The recovery that this folder gave way to may have been lost before it handed its log on.
+    let was_set_aside =
+        latest_known.filter(|_| !has_log).map_or(Ok(false), |it| Store::take_back(dir, it))?;
+    offline(dir, async move |store| {
         let (mut applied, lineage) = replay(store)?;
         // An earlier release's recovery took no writes until a second node had joined.
         let has_worked = !store.contents().is_unused() && applied.state.takes_writes();
         let lineage = match has_worked {
-            true => lineage.recovered(applied.last),
-            false => lineage.recovered_again(applied.last),
+            true => lineage.recovered(applied.last, time_of_day()),
+            false => lineage.recovered_again(applied.last, time_of_day()),
         };
+        let lineage = latest_known.into_iter().fold(lineage, Lineage::replacing);
         skip_lost_ids(&mut applied);
-        restart_history(store, applied, lineage, voters).await
+        Ok(Recovered { was_set_aside, ..restart_history(store, applied, lineage, voters).await? })
     })
 }
 
@@ -142,7 +154,7 @@ pub(crate) async fn restart_history(
     writes.extend([Write::Purge(log_id), Write::Vote(Vote::new(term, voters[0]))]);
     writes.extend([Write::Directory(directory), Write::Objector(None)]);
     store.write(writes).await?;
-    Ok(Recovered { index: last.index, saved })
+    Ok(Recovered { index: last.index, saved, was_set_aside: false })
 }
 
 /// Applies the whole log. Its tail may not have been committed, but then again it may.

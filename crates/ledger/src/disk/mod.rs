@@ -8,6 +8,7 @@ pub mod folder;
 pub mod founding;
 mod log;
 pub mod machine;
+pub mod origin;
 mod pulse;
 pub mod receipt;
 pub mod reserve;

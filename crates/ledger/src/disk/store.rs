@@ -24,9 +24,10 @@ use tokio::sync::{mpsc, oneshot};
 use twox_hash::XxHash3_64;
 
 use super::checked::CheckedFile;
+use super::origin::Origin;
 use super::pulse::Pulse;
 use super::reserve::{Gauge, Reserve};
-use crate::directory::Directory;
+use crate::directory::{Directory, Lineage};
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
 pub const FILE: &str = "ledger.redb";
@@ -52,11 +53,15 @@ pub struct Contents {
     pub disk: Option<DiskId>,
     /// The address at which this folder last was a member.
     pub address: Option<SocketAddr>,
+    /// The file in which this log was last known to be up to date.
+    pub origin: Option<Origin>,
     pub directory: Directory,
     pub vote: Option<Vote>,
     pub fences: Fences,
     /// The node that [refuses](super::dissent) this log's recovery.
     pub objector: Option<SocketAddr>,
+    /// The last recovery that this log has refused.
+    pub refused: Option<Lineage>,
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
@@ -72,9 +77,11 @@ pub struct Contents {
 pub enum Write {
     Disk(DiskId),
     Address(SocketAddr),
+    Origin(Origin),
     Directory(Directory),
     Vote(Vote),
     Objector(Option<SocketAddr>),
+    Refused(Lineage),
     Fence(SocketAddr, Raising),
     /// Does nothing if the fence has been raised again since.
     Lift(SocketAddr, Raising),
@@ -100,6 +107,7 @@ pub struct Store {
     jobs: mpsc::Sender<Job>,
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
     pub scarred: bool,
+    pub origin: Origin,
     pub pulse: Pulse,
     gauge: Arc<Gauge>,
 }
@@ -147,7 +155,9 @@ impl Contents {
             Write::Disk(disk) => self.disk = Some(disk),
             Write::Directory(directory) => self.directory = directory,
             Write::Address(address) => self.address = Some(address),
+            Write::Origin(origin) => self.origin = Some(origin),
             Write::Objector(objector) => self.objector = objector,
+            Write::Refused(recovery) => self.refused = Some(recovery),
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
             Write::Lift(voter, raising) => {
@@ -186,6 +196,7 @@ impl Store {
         // The file's name must survive a power cut too, and so must the folder's.
         fs::File::open(dir)?.sync_all()?;
         drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
+        let origin = Origin::of(&path)?;
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let is_only_copy = contents.directory.voters.len() == 1;
         let (reserve, has_log) = (Reserve::of(&path, pulse.clone())?, contents.last_log_id().is_some());
@@ -193,7 +204,12 @@ impl Store {
         let writer = move || write_all(database, queue, is_only_copy, (reserve, has_log));
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, gauge })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, origin, pulse, gauge })
+    }
+
+    /// Whether the file is a [copy](super::origin) that has not caught up yet.
+    pub fn is_a_copy(&self) -> bool {
+        self.contents().origin.is_some_and(|noted| noted != self.origin)
     }
 
     /// Whether the disk is too full for the file's [reserve](super::reserve).
@@ -240,6 +256,22 @@ impl Store {
     /// Sets aside a closed file whose lineage has been replaced.
     pub fn supersede(dir: &Path) -> io::Result<()> {
         set_aside(dir, SUPERSEDED)
+    }
+
+    /// Replaces a closed file that has no log by the latest log that was [set aside](Self::supersede) for the `current`
+    /// lineage or one before it. False if there is none. Blocks.
+    pub fn take_back(dir: &Path, current: Lineage) -> io::Result<bool> {
+        let mut latest = None;
+        for file in fs::read_dir(dir)? {
+            let file = file?;
+            if file.file_name().to_string_lossy().starts_with(SUPERSEDED) {
+                let (_, contents) = load(&file.path(), &Pulse::default())?;
+                let is_earlier = |it: &Lineage| it.cluster() == current.cluster() && *it < current;
+                let place = contents.directory.lineage.filter(is_earlier).zip(contents.last_log_id());
+                latest = latest.max(place.zip(Some(file.path())));
+            }
+        }
+        latest.map_or(Ok(false), |(_, path)| fs::rename(path, dir.join(FILE)).map(|()| true))
     }
 
     pub fn exists(dir: &Path) -> bool {
@@ -412,7 +444,9 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "directory" => contents.directory = parse(value.value())?,
             "vote" => contents.vote = Some(parse(value.value())?),
             "address" => contents.address = Some(parse(value.value())?),
+            "origin" => contents.origin = Some(parse(value.value())?),
             "objector" => contents.objector = parse(value.value())?,
+            "refused" => contents.refused = Some(parse(value.value())?),
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
                 let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
@@ -509,7 +543,9 @@ pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool
             Write::Disk(disk) => ("disk", encode(&disk)),
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Address(address) => ("address", encode(&address)),
+            Write::Origin(origin) => ("origin", encode(&origin)),
             Write::Objector(objector) => ("objector", encode(&objector)),
+            Write::Refused(recovery) => ("refused", encode(&recovery)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => {
                 values.insert("snapshot_meta", &*encode(&meta))?;
@@ -577,7 +613,7 @@ mod tests {
     async fn reading_a_backup_back_leaves_it_in_the_format_of_the_release_that_wrote_it() {
         let dir = tempfile::tempdir().unwrap();
         let (store, path) = (Store::open(dir.path()).unwrap(), dir.path().join(FILE));
-        let lineage = Some(crate::directory::Lineage::new(crate::ClusterId(1)));
+        let lineage = Some(Lineage::new(crate::ClusterId(1)));
         store.write(vec![Write::Directory(Directory { lineage, ..Directory::default() })]).await.unwrap();
         store.close().await;
         let database = Database::open(&path).unwrap();

@@ -26,7 +26,7 @@ use tokio::time::{sleep, timeout};
 pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
 use crate::clock::Reading;
 use crate::context::Context;
-use crate::directory::Lineage;
+use crate::directory::{Directory, Lineage};
 use crate::disk::folder::{self, Folder};
 use crate::disk::machine::Machine;
 use crate::disk::store::{Store, Write};
@@ -109,7 +109,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
         let mut rest = context.config.failure_timeout;
         if let Some(store) = opened {
             publish(&context, &store);
-            let mut is_left_behind = false;
+            let (mut is_left_behind, mut outbid) = (false, None);
             tokio::select! {
                 biased;
                 () = context.stop.cancelled() => {}
@@ -118,6 +118,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
                 () = keep_calling(&context, &store) => {}
+                directory = until_outbid(&context) => outbid = Some(directory),
                 () = vacancy::keep_announcing(&context, &store) => {}
                 () = witnesses::keep_offering(&context, &store) => {}
                 () = fence::keep_lifting(&context, &store) => {}
@@ -125,8 +126,13 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
             }
             let is_astray =
                 context.voter.borrow().as_ref().is_some_and(|it| it.is_astray.load(Ordering::Relaxed));
+            if let Some(directory) = outbid.clone() {
+                drop(store.write(vec![Write::Directory(directory)]).await);
+            }
             stand_up(&context, &store).await;
-            if is_astray || is_superseded(&context, &store) {
+            if outbid.is_some() {
+                rest = context.config.tick();
+            } else if is_astray || is_superseded(&context, &store) {
                 tracing::warn!(
                     "the cluster has gone on from another disk than this one; setting this log aside"
                 );
@@ -156,6 +162,17 @@ async fn stand_up(context: &Context, store: &Store) {
     store.close().await;
 }
 
+/// Returns the directory that this node's recovery is to go on under, once it can [outbid](crate::dissent::Dissent::outbid) a rival.
+async fn until_outbid(context: &Context) -> Directory {
+    loop {
+        sleep(context.config.tick()).await;
+        let ours = context.directory.borrow().clone();
+        if let Some(directory) = context.dissent.outbid(&ours) {
+            return directory;
+        }
+    }
+}
+
 fn is_superseded(context: &Context, store: &Store) -> bool {
     let kept = store.contents().directory.lineage;
     kept.is_some() && context.directory.borrow().lineage.is_some_and(|current| kept != Some(current))
@@ -167,6 +184,7 @@ async fn remember(context: &Context, store: &Store) {
     while !is_superseded(context, store) {
         let current = directory.borrow_and_update().clone();
         let (mut writes, objector) = (Vec::new(), context.dissent.objector());
+        let refused = context.dissent.refused();
         {
             let kept = store.contents();
             // A node that could not read its file at the start goes by a stand-in, which must not replace the disk's id.
@@ -176,6 +194,7 @@ async fn remember(context: &Context, store: &Store) {
             if kept.objector != objector {
                 writes.push(Write::Objector(objector));
             }
+            writes.extend(refused.filter(|_| refused > kept.refused).map(Write::Refused));
             let first = kept.directory.lineage.is_none() && current.lineage.is_some();
             let is_later = kept.directory.as_of < current.as_of
                 || (kept.directory.witnessed < current.witnessed && kept.last_log_id().is_some());
@@ -344,8 +363,9 @@ async fn catch_up(context: &Context, store: &Store, voter: &Voter, survey: &mut 
         reached = reached => reached?,
         failed = lowering => return failed,
     }
-    // The log can be read before it is synced.
-    store.write(Vec::new()).await?;
+    // This also syncs the log, which can be read before that.
+    let is_noted = store.contents().origin == Some(store.origin);
+    store.write(Vec::from_iter((!is_noted).then_some(Write::Origin(store.origin)))).await?;
     context.held_up.lock().take();
     voter.owed.lock().take();
     Ok(())

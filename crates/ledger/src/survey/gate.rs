@@ -38,9 +38,17 @@ pub struct Testimony {
     /// Whether the voter's seat is [vacant](super::vacancy): its disk is accounted for, but nobody votes at its address.
     #[serde(skip)]
     pub is_vacant: bool,
+    /// Whether its file is a [copy](crate::disk::origin) that has not caught up yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_a_copy: bool,
 }
 
 impl Testimony {
+    /// Whether it gives itself away as a disk that may have lost entries.
+    fn is_suspect(&self) -> bool {
+        self.is_a_copy || self.last.is_none()
+    }
+
     /// A log that lacks the change of voters that was committed at `as_of` counts as the shortest, however late its term.
     pub fn discount_if_outdated(&mut self, as_of: u64) {
         if self.as_of < as_of {
@@ -74,12 +82,16 @@ pub fn weigh(disks: &BTreeMap<SocketAddr, Testimony>, witnessed: u64, receipt: O
     if disks.values().any(|disk| disk.leads) {
         return Finding::Sure(floor);
     }
+    let is_voter = |node| newest.voters.iter().any(|voters| voters.contains(node));
+    let has_two_faults = disks.iter().filter(|(node, disk)| is_voter(*node) && disk.is_suspect()).count() > 1;
+    // What only a moved folder has may then be the last copy of a result.
+    let awaits_a_tail = has_two_faults && disks.values().any(|disk| disk.is_vacant && disk.last > Some(log));
     let are_enough = |voters: &BTreeSet<SocketAddr>| {
         let has_receipt = receipt.is_some_and(|it| it.voters == *voters && it.last <= log);
         let is_vouched_for = newest.is_unused || has_receipt || has_a_third_disk(voters, disks);
-        outvote_a_stale_disk(voters, disks, log, is_vouched_for)
+        outvote_a_stale_disk(voters, disks, log, is_vouched_for, has_two_faults)
     };
-    if !newest.voters.iter().all(are_enough) {
+    if awaits_a_tail || !newest.voters.iter().all(are_enough) {
         Finding::TooFew
     } else if log.index < witnessed {
         Finding::Incomplete
@@ -125,10 +137,12 @@ fn outvote_a_stale_disk(
     disks: &BTreeMap<SocketAddr, Testimony>,
     floor: LogId,
     is_vouched_for: bool,
+    has_two_faults: bool,
 ) -> bool {
-    // A vacant seat's disk counts only once a voter that can be elected has all of its log.
-    let heard =
-        Vec::from_iter(voters.iter().filter_map(|it| disks.get(it)).filter(|it| it.last <= Some(floor)));
+    // A vacant seat's disk counts only once a voter that can be elected has all of its log, and not as a second fault.
+    let counts =
+        |it: &&Testimony| it.last <= Some(floor) && !(has_two_faults && it.is_vacant && it.is_suspect());
+    let heard = Vec::from_iter(voters.iter().filter_map(|it| disks.get(it)).filter(counts));
     let written = heard.iter().filter(|disk| disk.last.is_some()).count();
     let seated = heard.iter().filter(|disk| !disk.is_vacant).count();
     let needed = voters.len().min(voters.len().saturating_sub(1) / 2 + 2);
@@ -139,14 +153,17 @@ fn outvote_a_stale_disk(
 /// Whether there are two `voters`, one of them has a log, and so has a third node that has voted beside both.
 ///
 /// The three then have two logs, which would have been enough if the third had kept its seat. Had it got a vote since,
-/// its log would be the newest, and would name the voters.
+/// its log would be the newest, and would name the voters. A copy anywhere would be a second fault, beside the empty disk.
 fn has_a_third_disk(voters: &BTreeSet<SocketAddr>, disks: &BTreeMap<SocketAddr, Testimony>) -> bool {
     let is_third = |(node, disk): (&SocketAddr, &Testimony)| {
         let has_voted_beside_both = disk.contenders.contains(node) && disk.contenders.is_superset(voters);
         !voters.contains(node) && disk.last.is_some() && has_voted_beside_both
     };
     let has_log = |voter| disks.get(voter).is_some_and(|disk| disk.last.is_some());
-    voters.len() == 2 && voters.iter().any(has_log) && disks.iter().any(is_third)
+    voters.len() == 2
+        && voters.iter().any(has_log)
+        && disks.iter().any(is_third)
+        && !disks.values().any(|disk| disk.is_a_copy)
 }
 
 #[cfg(test)]

@@ -156,7 +156,8 @@ async fn hear(context: &Context, node: SocketAddr, fenced: &BTreeSet<SocketAddr>
 }
 
 pub fn testify(store: &Store) -> Testimony {
-    testimony(&store.contents())
+    let is_a_copy = store.is_a_copy();
+    Testimony { is_a_copy, ..testimony(&store.contents()) }
 }
 
 fn testimony(contents: &Contents) -> Testimony {

@@ -5,6 +5,7 @@
 //! been sent, as long as each change was committed before the next began. Any nodes may be silent or have moved, and any
 //! that have retired may be empty or belong to another cluster. Besides, one disk is faulty: old, empty or a stranger's.
 //! The real [`weigh`] judges each such scene, with no witness to help it. Terms and votes are not modelled.
+//! With two faulty disks a result may be lost, but not for the sake of a third log or a vacant seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -116,16 +117,17 @@ fn is_committed(log: &[Entry], scene: &[Fate], index: usize) -> bool {
 fn for_each_scene(
     log: &[Entry],
     fates: &[Vec<Fate>],
+    faults: usize,
     scene: &mut Vec<Fate>,
     judge: &mut impl FnMut(&[Fate]),
 ) {
     let Some(choices) = fates.get(scene.len()) else { return judge(scene) };
     for &fate in choices {
         scene.push(fate);
-        if scene.iter().filter(|fate| fate.is_faulty).count() <= 1
+        if scene.iter().filter(|fate| fate.is_faulty).count() <= faults
             && (0..log.len() - 2).all(|index| is_committed(log, scene, index))
         {
-            for_each_scene(log, fates, scene, judge);
+            for_each_scene(log, fates, faults, scene, judge);
         }
         scene.pop();
     }
@@ -175,6 +177,52 @@ fn must_open(log: &[Entry], scene: &[Fate], has_receipt: bool) -> bool {
     })
 }
 
+/// How many entries were committed.
+fn committed(log: &[Entry], scene: &[Fate]) -> usize {
+    (0..log.len()).rfind(|&index| is_committed(log, scene, index)).map_or(0, |it| it + 1)
+}
+
+/// What the nodes say, given the testimony of a log of each length. An old disk is a copy.
+fn disks(testimonies: &[Testimony], scene: &[Fate]) -> BTreeMap<SocketAddr, Testimony> {
+    let says = |(node, &Fate { shows, is_vacant, is_faulty, .. }): (usize, &Fate)| {
+        let is_a_copy = is_faulty && shows > Some(0);
+        Some((address(node), Testimony { is_vacant, is_a_copy, ..testimonies[shows?].clone() }))
+    };
+    scene.iter().enumerate().filter_map(says).collect()
+}
+
+/// Whether the gate opens on a floor that lacks a committed entry.
+fn is_denied(disks: &BTreeMap<SocketAddr, Testimony>, committed: usize) -> bool {
+    matches!(weigh(disks, 0, None), Finding::Sure(floor) if floor.log < last_of(committed))
+}
+
+fn check_two_faults(nodes: usize, changes: usize) {
+    let (mut scenes, mut denied) = (0, 0);
+    for log in histories(nodes, changes) {
+        let testimonies = Vec::from_iter((0..=log.len()).map(|length| testimony(&log, length)));
+        let fates = Vec::from_iter((0..nodes).map(|node| fates(&log, node)));
+        for_each_scene(&log, &fates, 2, &mut Vec::new(), &mut |scene| {
+            let (committed, mut disks) = (committed(&log, scene), disks(&testimonies, scene));
+            scenes += 1;
+            if is_denied(&disks, committed) {
+                denied += 1;
+                disks.retain(|_, disk| !disk.is_vacant || (disk.last.is_some() && !disk.is_a_copy));
+                disks.values_mut().for_each(|disk| disk.contenders.clear());
+                // A sound folder that has moved is as good as it was at its address.
+                let mut unmoved = disks.clone();
+                unmoved.values_mut().for_each(|disk| disk.is_vacant = false);
+                disks.retain(|_, disk| !disk.is_vacant);
+                assert!(
+                    is_denied(&disks, committed) || is_denied(&unmoved, committed),
+                    "the voters alone would have waited: {log:?} {scene:?}"
+                );
+            }
+        });
+    }
+    println!("{scenes} scenes with up to two faults: a result is denied in {denied}");
+    assert!(denied > 0);
+}
+
 fn check(nodes: usize, changes: usize) {
     let (mut scenes, mut opened, mut demanded, mut excused) = (0, 0, 0, 0);
     for log in histories(nodes, changes) {
@@ -183,16 +231,8 @@ fn check(nodes: usize, changes: usize) {
         let [old, new] = log[log.len() - 1].voters;
         let receipt =
             Receipt { lineage: Lineage::new(ClusterId(1)), voters: addresses(new), last: last_of(log.len()) };
-        for_each_scene(&log, &fates, &mut Vec::new(), &mut |scene| {
-            let committed =
-                (0..log.len()).rfind(|&index| is_committed(&log, scene, index)).map_or(0, |it| it + 1);
-            let says = |(node, fate): (usize, &Fate)| {
-                Some((
-                    address(node),
-                    Testimony { is_vacant: fate.is_vacant, ..testimonies[fate.shows?].clone() },
-                ))
-            };
-            let disks = BTreeMap::from_iter(scene.iter().enumerate().filter_map(says));
+        for_each_scene(&log, &fates, 1, &mut Vec::new(), &mut |scene| {
+            let (committed, disks) = (committed(&log, scene), disks(&testimonies, scene));
             let may_have_receipt = committed == log.len() && old == new && new.count_ones() == 2;
             for receipt in [None].into_iter().chain(may_have_receipt.then_some(Some(&receipt))) {
                 let must_open = must_open(&log, scene, receipt.is_some());
@@ -240,10 +280,23 @@ fn five_nodes_and_one_change_of_voters() {
 }
 
 #[test]
+fn no_third_log_or_vacant_seat_helps_two_faulty_disks_to_deny_a_result() {
+    check_two_faults(3, 4);
+    check_two_faults(4, 1);
+}
+
+#[test]
 #[ignore = "takes minutes; run it after a change to the gate"]
 fn one_more_change_of_voters() {
     check(4, 3);
     check(5, 2);
+}
+
+#[test]
+#[ignore = "takes minutes; run it after a change to the gate"]
+fn two_faulty_disks_in_a_larger_world() {
+    check_two_faults(4, 2);
+    check_two_faults(5, 1);
 }
 
 /// The node that had the seat may only be cut off, and still be counting promises.

@@ -308,7 +308,7 @@ fn an_operator_recovers_from_the_one_disk_that_is_left() {
 }
 
 /// Three stopped voters, of which node 0 has none of the five results.
-fn with_one_behind() -> (Cluster, FitId) {
+pub fn with_one_behind() -> (Cluster, FitId) {
     let mut cluster = Cluster::new(3);
     let fit = cluster.fit(None);
     // A voter that has restarted and settled has caught up.

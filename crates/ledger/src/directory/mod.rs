@@ -2,9 +2,11 @@
 //!
 //! Nodes work together only within one [`Lineage`], in which Raft keeps their logs alike. A forced recovery makes logs
 //! differ behind Raft's back, so it begins a new lineage. Of two lineages of one cluster, the greater is the cluster's.
+//! That is the one which the operator made last, since any earlier one may be dead. See `journal/bug-rival-recoveries.md`.
 
 use std::net::SocketAddr;
 
+use record::Stamp;
 use serde::{Deserialize, Serialize};
 
 use crate::identity::ClusterId;
@@ -14,11 +16,14 @@ use crate::raft::LogId;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lineage {
     cluster: ClusterId,
+    /// When the last recovery was made, but later than any that its folder knew of. Zero before format 20.
+    #[serde(default, skip_serializing_if = "is_default")]
+    made: Stamp,
     recoveries: u32,
-    /// The last entry that the last recovery kept. Of two that did not know of each other, the one that kept more wins.
+    /// The last entry that the last recovery kept.
     #[serde(default)]
     kept: Option<LogId>,
-    /// Orders two that kept the same.
+    /// Tells it from a *rival*: a recovery from another survivor, which did not know of it.
     draw: u32,
     /// After several recoveries, the last entry that the first of them kept.
     #[serde(default)]
@@ -29,18 +34,27 @@ pub struct Lineage {
     /// The index of the entry that named its first voters.
     #[serde(default)]
     first_index: u64,
+    /// The draws of the recoveries before the last, latest first. Unknown before format 20.
+    #[serde(default, skip_serializing_if = "is_default")]
+    draws_before: [Option<u32>; 4],
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 impl Lineage {
     pub fn new(cluster: ClusterId) -> Self {
         Self {
             cluster,
+            made: 0,
             recoveries: 0,
             kept: None,
             draw: 0,
             first_kept: None,
             kept_before: Default::default(),
             first_index: 0,
+            draws_before: Default::default(),
         }
     }
 
@@ -57,34 +71,71 @@ impl Lineage {
     }
 
     /// The lineage after a forced recovery, which replaces this one.
-    pub fn recovered(self, kept: Option<LogId>) -> Self {
+    pub fn recovered(self, kept: Option<LogId>, now: Stamp) -> Self {
         let first_kept = if self.recoveries == 1 { self.kept } else { self.first_kept };
-        let (recoveries, kept_before) =
-            (self.recoveries + 1, [self.kept, self.kept_before[0], self.kept_before[1]]);
-        Self { recoveries, kept, first_kept, kept_before, draw: rand::random(), ..self }
+        let (mut kept_before, mut draws_before) = (self.kept_before, self.draws_before);
+        kept_before.rotate_right(1);
+        draws_before.rotate_right(1);
+        (kept_before[0], draws_before[0]) = (self.kept, Some(self.draw));
+        let recoveries = self.recoveries + 1;
+        Self { recoveries, kept, first_kept, kept_before, draws_before, ..self.made_anew(now) }
     }
 
     /// The lineage after a recovery that took no work is recovered again. It replaces this one, and has kept no more.
-    pub fn recovered_again(self, kept: Option<LogId>) -> Self {
-        match self.kept {
-            Some(_) => Self { draw: self.draw.saturating_add(rand::random_range(1..1 << 16)), ..self },
-            None => self.recovered(kept),
-        }
+    pub fn recovered_again(self, kept: Option<LogId>, now: Stamp) -> Self {
+        if self.kept.is_some() { self.made_anew(now) } else { self.recovered(kept, now) }
+    }
+
+    fn made_anew(self, now: Stamp) -> Self {
+        Self { made: now, ..self }.replacing(self)
+    }
+
+    /// A recovery that has kept the same as this one, and replaces the `other` whatever their machines' clocks said.
+    pub fn replacing(self, other: Self) -> Self {
+        Self { made: self.made.max(other.made + 1), draw: rand::random(), ..self }
+    }
+
+    /// Whether this one's log goes further than the `other`'s did, when each was recovered.
+    pub fn kept_more_than(self, other: Self) -> bool {
+        (self.recoveries, self.kept) > (other.recoveries, other.kept)
     }
 
     /// Whether `later` is a recovery that lacks this lineage's `entry`, or is too many recoveries on to show that it has it.
     pub fn is_cut_short_by(self, later: Self, entry: LogId) -> bool {
-        match later.recoveries.checked_sub(self.recoveries) {
-            _ if later == self => false,
-            // Two recoveries of one history. The entry after the last that was kept only names the new voters.
-            Some(0) => self.kept.is_some_and(|kept| entry.index > self.first_index.max(kept.index + 1)),
-            Some(1) => later.kept.is_some_and(|kept| entry > kept),
-            Some(_) if self.recoveries == 0 => later.first_kept.is_some_and(|kept| entry > kept),
-            Some(missed) => {
-                let kept = later.kept_before.get(missed as usize - 2).copied().flatten();
+        if later.descends_from(self) {
+            return later.left_out(self.recoveries, entry);
+        }
+        let Some(kept) = self.kept.filter(|_| later != self) else { return false };
+        // A rival may have what we kept, but nothing of ours. The entry after the last that was kept only names the new voters.
+        entry.index > self.first_index.max(kept.index + 1)
+            || !later.went_on_from(self, self.recoveries - 1)
+            || later.left_out(self.recoveries - 1, kept)
+    }
+
+    /// Whether this history has come from the `other` by recoveries, as far as it knows.
+    pub fn descends_from(self, other: Self) -> bool {
+        self.went_on_from(other, other.recoveries)
+    }
+
+    /// The same, for the `other` as it was after so many `recoveries`.
+    fn went_on_from(self, other: Self, recoveries: u32) -> bool {
+        let draw = |it: Self| match it.recoveries - recoveries {
+            0 => Some(it.draw),
+            back => *it.draws_before.get(back as usize - 1)?,
+        };
+        self.recoveries > recoveries
+            && draw(self).zip(draw(other)).is_none_or(|(ours, theirs)| ours == theirs)
+    }
+
+    /// Whether it may lack an `entry` that its own ancestor logged after so many `recoveries`.
+    fn left_out(self, recoveries: u32, entry: LogId) -> bool {
+        match self.recoveries - recoveries {
+            1 => self.kept.is_some_and(|kept| entry > kept),
+            _ if recoveries == 0 => self.first_kept.is_some_and(|kept| entry > kept),
+            missed => {
+                let kept = self.kept_before.get(missed as usize - 2).copied().flatten();
                 kept.is_none_or(|kept| entry > kept)
             }
-            None => false,
         }
     }
 
@@ -107,7 +158,7 @@ impl Lineage {
         let kept = |back: usize| Some([self.kept].iter().chain(&self.kept_before).nth(back)?.as_ref()?.index);
         match self.recoveries.checked_sub(position.recoveries).map(|missed| missed as usize) {
             Some(0) => position == self.position(position.index),
-            // Of an earlier recovery we do not know the draw, so it may have been a rival of ours.
+            // An earlier recovery may have been a rival of ours, and not every release has noted which were.
             Some(missed) => position.recoveries == 0 && Some(position.index) <= kept(missed - 1),
             None => false,
         }
@@ -165,42 +216,4 @@ impl Directory {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_history_includes_only_what_each_recovery_kept() {
-        let address = ([127, 0, 0, 1], 0).into();
-        let at = |index| Some(LogId::new(crate::raft::Vote::new(1, address).leader_id, index));
-        let first = Lineage::new(ClusterId(1));
-        let (second, rival) = (first.recovered(at(10)), first.recovered(at(7)));
-        let third = second.recovered(at(20));
-        assert!([first.position(10), third.position(99)].iter().all(|&it| third.includes(it)));
-        assert!(
-            [
-                first.position(11),
-                second.position(21),
-                rival.position(9),
-                first.recovered(at(10)).position(15)
-            ]
-            .iter()
-            .all(|&it| !third.includes(it))
-        );
-        assert!(!second.includes(rival.position(9)) && !second.includes(third.position(21)));
-    }
-
-    #[test]
-    fn no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked() {
-        let address = ([127, 0, 0, 1], 0).into();
-        let entry = |index| LogId::new(crate::raft::Vote::new(1, address).leader_id, index);
-        let mut all = vec![Lineage::new(ClusterId(1))];
-        (1..9).for_each(|count| all.push(all[count - 1].recovered(Some(entry(10 * count as u64)))));
-        for (old, survivor) in all.iter().enumerate() {
-            for (missed, &later) in (1..).zip(&all[old + 1..]) {
-                let kept = 10 * (old as u64 + 1);
-                assert!(survivor.is_cut_short_by(later, entry(kept + 1)));
-                assert_eq!(survivor.is_cut_short_by(later, entry(kept)), old > 0 && missed > 4);
-            }
-        }
-    }
-}
+mod tests;

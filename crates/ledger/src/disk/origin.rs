@@ -1,0 +1,26 @@
+//! Telling the ledger's file from a copy of it.
+//!
+//! A voter notes in its file which file that is. A copy that was put back has another number or date of birth, and may be
+//! old, so the gate asks more of it. A disk that is rolled back in place does not show. See `journal/bug-two-bad-disks.md`.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    inode: u64,
+    /// Numbers are given out again. Not every file system keeps this.
+    born: Option<Duration>,
+}
+
+impl Origin {
+    pub fn of(path: &Path) -> io::Result<Self> {
+        let file = path.metadata()?;
+        let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        Ok(Self { inode: file.ino(), born })
+    }
+}
