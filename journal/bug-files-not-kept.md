@@ -8,5 +8,4 @@
 
 **Test.** `leave_takes_the_only_copies_of_acknowledged_parts`, `leave_takes_the_files_of_a_running_backup`, `status_leaves_acknowledged_parts_out_of_what_can_be_lost` and `a_map_is_saved_with_a_file_that_is_gone`, in `tests/bugs`.
 
-**Left.** A node of format 17 that is down when `KeepEveryFile` is logged cannot vote until it is upgraded, as after any new command. From reading, and not mended: a download keeps its first sources, so it may
-end short if they all retire; the hour after which an upload lapses starts again with each leader; and the record's maps of files still mirror each other by hand.
+**Left.** A node of format 17 that is down when `KeepEveryFile` is logged cannot vote until it is upgraded, as after any new command. Three more suspicions from reading have [their verdicts](bug-suspicions-about-files.md).

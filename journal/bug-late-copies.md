@@ -16,8 +16,8 @@ A client's try on another node is another call, and only its idempotency key con
 
 Other refusals at first left the key unused, since a user may well send a request again with it once a quota is raised. But a late try looks just like that, and so opened a fit after a later try was refused.
 From format 19, every refusal whose reason can pass uses up its key: `over_quota`, `too_large`, `not_found` and a revoked name. The record notes its own in the step that refuses.
-A node that refuses by itself, as it does an upload before its body, has the record note that before it answers (`node/src/http/refusals.rs`). A try that takes effect between those two steps stands.
-Amid an upgrade, such refusals are not noted. Nor is that of a node's `leave` because too few would stay, which is meant to be sent again.
+A node that refuses by itself, as it does an upload before its body, has the record note that before it answers (`node/src/http/refusals.rs`). [If that fails, it is not final](bug-unrecorded-refusals.md).
+The refusal of a node's `leave` because too few would stay is not noted, since that is meant to be sent again.
 
 **Tests.** `state::tests::late`, `lost-data/a_late_try_opens_a_fit_that_was_refused.py`, `test_a_refusal_whose_reason_has_gone_lasts_under_its_key`, `test_a_deletion_that_was_refused_is_not_carried_out_by_a_late_try`, `lost-data/a_refused_deletion_is_obeyed_late.py` and `memory/a_late_charge_is_never_refunded.py`.
 

@@ -101,6 +101,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Two suspended voters brought an old ledger back](bug-suspended-voters.md)
 - [A restored copy took a node of the real cluster](bug-restore-drill.md)
 - [A recovery went on without a survivor that had more](bug-unheard-survivor.md)
+- [A worker of a lost recovery took the last log away](bug-rival-recoveries.md)
+- [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)
+- [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
+- [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
+- [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)
 - [The backup for going back was converted](bug-converted-backup.md)

@@ -331,3 +331,4 @@ One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 
 `full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
 The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
+It also demands again that some voter has reached its reserve. The two cases on the files of rival recoveries set their scene at most eight times, and fail after that.

@@ -78,7 +78,7 @@ impl IntoResponse for Error {
             }
         };
         let mut response =
-            (status, axum::Extension(self.code), Json(Failure { error: self })).into_response();
+            (status, axum::Extension(self.clone()), Json(Failure { error: self })).into_response();
         response.headers_mut().extend(hint.map(|(name, value)| (name, HeaderValue::from_static(value))));
         response
     }

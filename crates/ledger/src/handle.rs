@@ -270,6 +270,11 @@ impl Ledger {
         self.context.has_read_folder.load(Ordering::Acquire)
     }
 
+    /// Whether the node was started on a folder that had no ledger.
+    pub fn has_a_new_folder(&self) -> bool {
+        self.context.has_a_new_folder
+    }
+
     /// Whether its ledger's file is open. Without that it cannot vote, even if it is named as a voter.
     pub fn has_its_file(&self) -> bool {
         self.context.store.lock().is_some()
@@ -430,14 +435,19 @@ impl Ledger {
         expect!(self.read_or(query, Reply::Datasets(Vec::new())).await, Datasets)
     }
 
-    /// For a query that is new in format 18. An earlier leader leaves it unanswered, so this gives `otherwise` if the answer
-    /// is late and the leader says that it cannot read that format. To refuse instead would stop an upgrade, since no
-    /// upgraded node would become ready.
+    /// For a query that is new in format 18, this gives `otherwise` under an earlier leader. To refuse instead would stop an
+    /// upgrade, since no upgraded node would become ready.
     async fn read_or(&self, query: Query, otherwise: Reply) -> Outcome {
+        self.unless_unknown(self.read(query), Command::KeepEveryFile).await.unwrap_or(Ok(otherwise))
+    }
+
+    /// An earlier leader leaves a `call` of a later format unanswered. So this gives up if the answer is late, and the leader
+    /// says that it cannot read the command which puts that `format` in force.
+    async fn unless_unknown(&self, call: impl Future<Output = Outcome>, format: Command) -> Option<Outcome> {
         let (config, nobody) = (self.config(), Caller { owner: String::new(), role: Role::Analyst });
         let leader_knows_the_format = || async {
             let leader = self.status(&nobody).await.ok()?.leader;
-            self.context.can_read(leader, &Command::KeepEveryFile, config.beat()).await.ok()
+            self.context.can_read(leader, &format, config.beat()).await.ok()
         };
         let in_vain = async {
             sleep(config.tick().min(NEW_QUERY_PATIENCE)).await;
@@ -446,8 +456,8 @@ impl Ledger {
             }
         };
         tokio::select! {
-            outcome = self.read(query) => outcome,
-            () = Box::pin(in_vain) => Ok(otherwise),
+            outcome = call => Some(outcome),
+            () = Box::pin(in_vain) => None,
         }
     }
 
@@ -721,22 +731,25 @@ impl Ledger {
         self.order(caller, Some(key), Order::NoteDismissal(member)).await.map(drop)
     }
 
-    /// Keeps any other try under this key from taking effect, unless one has. It does nothing amid an upgrade, since an
-    /// earlier leader would leave it unanswered.
+    /// Whether a request under this key has taken effect, or has been refused for good.
+    pub async fn is_used(&self, caller: &Caller, key: String) -> Result<bool, Error> {
+        match self.has_dismissed(caller, key, self.me()).await {
+            Err(Error::KeyReused | Error::WasRefused(_)) => Ok(true),
+            known => known,
+        }
+    }
+
+    /// Keeps any other try under this key from taking effect. Fails with [`Error::KeyReused`] if one has.
     pub async fn note_refusal(
         &self,
         caller: &Caller,
         key: String,
         refusal: record::Refusal,
     ) -> Result<(), Error> {
-        let nobody = Caller { owner: String::new(), role: Role::Analyst };
-        let members = self.status(&nobody).await?.members;
-        if members.iter().any(|member| member.profile.build != self.config().profile.build) {
-            return Ok(());
-        }
-        match self.order(caller, Some(key), Order::NoteRefusal(refusal)).await {
-            Err(error) if error.is_outage() => Err(error),
-            _ => Ok(()),
+        let noted = self.order(caller, Some(key), Order::NoteRefusal(refusal));
+        match self.unless_unknown(noted, Command::AdoptFormat19).await.ok_or(Error::UpgradeAwaited)? {
+            Err(Error::WasRefused(_)) => Ok(()),
+            outcome => outcome.map(drop),
         }
     }
 

@@ -32,22 +32,28 @@ def outcome():
         wait_until(lambda: (it := nodes.status()["can_lose"])["nodes"] == 2 and not it["voters_are_moving"], "voters")
 
         def voters():
-            names, now = nodes.ids(), nodes.status()["voters"]
-            return [node for node, name in names.items() if name in now]
+            assert isinstance(status := patiently(nodes.status, 30), dict), status
+            return [nodes.urls.index(it["url"]) for it in status["nodes"] if it["id"] in status["voters"]]
+
+        def needs_its_reserve(node):
+            return "reserve" in nodes.log(node).read_text()
 
         fit, asked, filled = nodes.new_fit(nodes.upload(sites(100))), voters()[-1], []
+        full_voters = 0
         for _ in range(3):
-            filled.append(node := next(it for it in patiently(voters, 30) if it not in (*filled, asked)))
+            filled.append(node := next(it for it in voters() if it not in (*filled, asked)))
             with contextlib.suppress(OSError), open(nodes.data(node) / "other", "ab", buffering=0) as file:
                 while file.write(bytes(1 << 20)):
                     pass
             for step in range(300):
                 # A node that has lost its seat writes nothing, and waiting for it would fill all the other disks.
-                if "reserve" in nodes.log(node).read_text() or node not in patiently(voters, 30):
+                if needs_its_reserve(node) or node not in voters():
+                    full_voters += needs_its_reserve(node)
                     break
                 patiently(lambda step=step: nodes.evaluate(fit, point(step), asked, predict=PLACES), 1)
             else:
                 raise AssertionError("the ledger never needs its reserve")
+        assert full_voters, "no voter has reached its reserve"
         # The leader learns of a full disk from the next heartbeat.
         time.sleep(3)
         answer = patiently(lambda: nodes.evaluate(fit, POINT, asked), 40)
@@ -58,8 +64,8 @@ def outcome():
             return [node for node in voters() if node in filled]
 
         with contextlib.suppress(TimeoutError):
-            wait_until(lambda: not patiently(seated, 30), "the seats to move", 120)
-        kept = patiently(seated, 30)
+            wait_until(lambda: not seated(), "the seats to move", 120)
+        kept = seated()
         return answer["state"] + (f", while the full nodes {kept} still vote" if kept else "")
 
 

@@ -1,4 +1,4 @@
-"""Nodes whose time of day can be put an hour ahead, by a preloaded `clock_gettime`."""
+"""Nodes whose clocks can be put an hour ahead, by a preloaded `clock_gettime`."""
 
 import subprocess
 import tempfile
@@ -17,9 +17,18 @@ SHIM = """#define _GNU_SOURCE
 #include <sys/syscall.h>
 int clock_gettime(clockid_t clock, struct timespec *time) {
   int failed = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME && !access("%s", F_OK)) time->tv_sec += 3600;
+  if (clock == %s && !access("%s", F_OK)) time->tv_sec += 3600;
   return failed;
 }"""
+
+
+def prepare_leap(folder, clock):
+    """For the nodes that are started from now on, this clock is an hour ahead once the returned file exists."""
+    ahead, shim = Path(folder, "ahead"), f"{folder}/shim.so"
+    source = (SHIM % (clock, ahead)).encode()
+    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=source, check=True)
+    _storage_nodes.ENVIRONMENT["LD_PRELOAD"] = shim
+    return ahead
 
 
 def timed_across(fault):
@@ -27,9 +36,7 @@ def timed_across(fault):
     `fault` then befalls the nodes. That returns one that is alive."""
     needs("gcc")
     with tempfile.TemporaryDirectory() as folder, Nodes(3, seeds=3, memory="1GiB") as nodes:
-        ahead, shim = Path(folder, "ahead"), f"{folder}/shim.so"
-        subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", shim], input=(SHIM % ahead).encode(), check=True)
-        _storage_nodes.ENVIRONMENT["LD_PRELOAD"] = shim
+        ahead = prepare_leap(folder, "CLOCK_REALTIME")
         nodes.found()
         fit = nodes.new_fit(nodes.upload(sites(5000)))
         leader = {id: node for node, id in nodes.ids().items()}[nodes.status()["leader"]]

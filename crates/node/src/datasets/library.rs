@@ -71,6 +71,7 @@ impl Datasets {
         account: Arc<Account>,
         threads: usize,
     ) -> Self {
+        let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let (files, doubted) =
             Files::start(endpoint.clone(), Disk::open(folder).leaving_room(), account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
@@ -90,7 +91,7 @@ impl Datasets {
             cache,
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
-            repairs: Repairs::default(),
+            repairs,
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,

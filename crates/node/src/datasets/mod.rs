@@ -34,7 +34,7 @@ pub use content::{Content, Draft, Verified};
 pub use disk::Disk;
 pub use files::{File, LARGEST_FILE, Named};
 pub use library::{Datasets, FOLDER};
-pub use parts::PART;
+pub use parts::{Download, PART};
 pub(crate) use rows::Rows;
 pub use stored::Subscription;
 pub use upload::Incoming;

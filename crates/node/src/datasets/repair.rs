@@ -15,9 +15,6 @@ use super::repairs::SHORT;
 use super::spread::Sources;
 
 const REPAIR_PAUSE: Duration = Duration::from_secs(3);
-/// A node stays unready for this long while a file has one copy, and no disk can take the second. That stops a rollout
-/// before it wipes the last.
-const LAST_COPY_PATIENCE: Duration = Duration::from_secs(3_600);
 /// Copies beyond the assigned ones that are being made, or reported to the ledger.
 const MOST_AHEAD: usize = 192;
 const GLANCE: Duration = Duration::from_millis(250);
@@ -163,10 +160,12 @@ impl Datasets {
         }
         drop(self.repairs.has_declared.subscribe().wait_for(|&has| has).await);
         let uptime = self.repairs.started.elapsed();
-        let refuser = (uptime < LAST_COPY_PATIENCE).then(|| self.endpoint.me().id);
+        let refuser = self.repairs.awaits_second_copies().then(|| self.endpoint.me().id);
         // This node may replace a member that has only just stopped, at another address.
         let files = self.ledger.files_being_copied(uptime, refuser).await?;
-        self.repairs.has_caught_up.fetch_or(files == 0, Relaxed);
+        if files == 0 {
+            self.repairs.note_caught_up().await;
+        }
         Ok(files)
     }
 }

@@ -1,7 +1,9 @@
 //! The state of a node's repairs.
 
-use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
@@ -12,6 +14,8 @@ const COPIES_AT_ONCE: usize = 32;
 pub(super) const SHORT: u64 = 128 << 10;
 const MOST_COUNTED: u64 = 8;
 const LACKS_AT_ONCE: usize = 16;
+/// How long a node that has kept its folder [awaits second copies](Repairs::awaits_second_copies).
+const LAST_COPY_PATIENCE: Duration = Duration::from_secs(3_600);
 
 /// What a node's repairs share.
 pub struct Repairs {
@@ -22,24 +26,43 @@ pub struct Repairs {
     pub has_declared: watch::Sender<bool>,
     pub has_caught_up: AtomicBool,
     pub started: Instant,
+    /// The empty file that marks a new folder until it has caught up, however often its node restarts.
+    mark_as_new: Option<PathBuf>,
 }
 
 impl Repairs {
-    /// A turn at checking or fetching a file of this `size`.
-    pub async fn turn_to_copy(&self, size: u64) -> SemaphorePermit<'_> {
-        let count = size.div_ceil(SHORT).clamp(1, MOST_COUNTED) as u32;
-        self.copying.acquire_many(count).await.expect("it is never closed")
-    }
-}
-
-impl Default for Repairs {
-    fn default() -> Self {
+    /// For the datasets in this `folder`. Blocks.
+    pub fn new(folder: &Path, is_new: bool) -> Self {
+        let mark = folder.with_extension("awaited");
+        if is_new {
+            drop(File::create(&mark));
+        }
         Self {
             copying: Semaphore::new(COPIES_AT_ONCE),
             lacking: Semaphore::new(LACKS_AT_ONCE),
             has_declared: watch::Sender::default(),
             has_caught_up: AtomicBool::default(),
             started: Instant::now(),
+            mark_as_new: (is_new || mark.exists()).then_some(mark),
         }
+    }
+
+    /// Whether the node stays unready while a file has one copy, and no disk can take the second. A new folder may be the work of
+    /// a rollout that would wipe that copy next, so it does for as long as that lasts.
+    pub fn awaits_second_copies(&self) -> bool {
+        self.mark_as_new.is_some() || self.started.elapsed() < LAST_COPY_PATIENCE
+    }
+
+    pub async fn note_caught_up(&self) {
+        if let Some(mark) = &self.mark_as_new {
+            drop(tokio::fs::remove_file(mark).await);
+        }
+        self.has_caught_up.store(true, Relaxed);
+    }
+
+    /// A turn at checking or fetching a file of this `size`.
+    pub async fn turn_to_copy(&self, size: u64) -> SemaphorePermit<'_> {
+        let count = size.div_ceil(SHORT).clamp(1, MOST_COUNTED) as u32;
+        self.copying.acquire_many(count).await.expect("it is never closed")
     }
 }

@@ -147,6 +147,7 @@ pub async fn leave(
     // The key is taken before the node is asked. That the node has agreed is noted under another, which no header can spell.
     if let Some(key) = &key {
         app.ledger.note_dismissal(&caller, key.clone(), number).await?;
+        app.holding.unused_key.lock().take();
     }
     let key = key.map(|key| key + "\nagreed");
     let is_repeat = match key.clone() {

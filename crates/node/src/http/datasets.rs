@@ -8,6 +8,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use covariance::Model;
 use futures_util::stream;
 use geometry::Checked;
@@ -21,8 +22,8 @@ use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
 use super::listing::{self, Range};
 use super::loans::Loan;
-use crate::blocking;
-use crate::datasets::{Incoming, LARGEST_FILE, PART, Verified};
+use crate::datasets::{Download, Incoming, LARGEST_FILE, PART, Verified};
+use crate::{Node, blocking};
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
 pub const UPLOAD_BYTES: u64 = 3 << 20;
@@ -196,22 +197,42 @@ pub async fn stream(
     let begin = || app.node.datasets.download(&caller.owner, dataset, from);
     let (first, download) = app.holding.giving_way(DOWNLOAD_BYTES, begin).await?;
     app.ledger.confirm_token().await?;
-    let parts =
-        stream::try_unfold((from, Some(first), download), move |(at, first, mut download)| async move {
+    let reader = (app.node.clone(), caller.clone(), dataset.id);
+    let parts = stream::try_unfold(
+        (from, Some(first), download, reader),
+        move |(at, first, mut download, reader)| async move {
             let mut part = match first {
                 _ if at == end => return io::Result::Ok(None),
                 Some(first) => first,
-                None => download.read(at).await.map_err(|error| io::Error::other(error.message))?,
+                None => read_on(&reader, &mut download, at)
+                    .await
+                    .map_err(|error| io::Error::other(error.message))?,
             };
             part.truncate((end - at) as usize);
             let next = at + part.len() as u64;
-            Ok(Some((part, (next, None, download))))
-        });
+            Ok(Some((part, (next, None, download, reader))))
+        },
+    );
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".into()),
         (header::CONTENT_LENGTH, (end - from).to_string()),
     ];
     Ok((headers, Body::from_stream(parts)).into_response())
+}
+
+/// The file may have moved to other holders since the `download` began.
+async fn read_on(
+    (node, caller, id): &(Arc<Node>, Caller, DatasetId),
+    download: &mut Download,
+    at: u64,
+) -> Result<Bytes, Error> {
+    if let Ok(part) = download.read(at).await {
+        return Ok(part);
+    }
+    let dataset = node.ledger.dataset(caller, *id).await?;
+    let (part, renewed) = node.datasets.download(&caller.owner, &dataset, at).await?;
+    *download = renewed;
+    Ok(part)
 }
 
 /// Where an anisotropic model of this dataset takes east and north, unless a request has a `centre`.

@@ -35,6 +35,7 @@ pub async fn submit(
     let fit = app.ledger.fit(&caller, id, Duration::ZERO).await?;
     // The key comes first: what the request names may have been deleted since it took effect.
     if let Some(key) = key.clone()
+        && app.holding.unused_key.lock().is_none()
         && let Some(first) = app.ledger.evaluation_by_key(&caller, key).await?
     {
         let asked = app.aside(move || Asked::of(request).map(|(asked, _)| records::encode(&asked))).await?;

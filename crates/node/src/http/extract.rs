@@ -2,8 +2,8 @@
 
 use api::{Code, Error, Shape, invalid};
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
-use axum::http::header;
 use axum::http::request::Parts;
+use axum::http::{Method, header};
 use ledger::{Caller, Role};
 use serde::de::DeserializeOwned;
 
@@ -59,20 +59,28 @@ impl FromRequestParts<App> for Bearer {
     }
 }
 
-/// The `Idempotency-Key` header.
+/// The `Idempotency-Key` header. It must follow a [`Bearer`].
 pub struct Key(pub Option<String>);
 
-impl<S: Sync> FromRequestParts<S> for Key {
+impl FromRequestParts<App> for Key {
     type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
-        match parts.headers.get("idempotency-key").map(|key| key.to_str()) {
-            None => Ok(Self(None)),
-            Some(Ok(key)) if (1..=LONGEST_KEY).contains(&key.len()) => {
-                Ok(Self(Some(Holding::of(&parts.extensions).key.get_or_init(|| key.to_owned()).clone())))
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
+        let key = match parts.headers.get("idempotency-key").map(|key| key.to_str()) {
+            None => return Ok(Self(None)),
+            Some(Ok(key)) if (1..=LONGEST_KEY).contains(&key.len()) => key.to_owned(),
+            Some(_) => {
+                return Err(invalid(format!("Idempotency-Key must be 1 to {LONGEST_KEY} ASCII characters")));
             }
-            Some(_) => Err(invalid(format!("Idempotency-Key must be 1 to {LONGEST_KEY} ASCII characters"))),
+        };
+        let holding = Holding::of(&parts.extensions);
+        if parts.method == Method::POST
+            && let Some((caller, _)) = holding.bearer.get()
+            && !app.node.ledger.is_used(caller, key.clone()).await?
+        {
+            *holding.unused_key.lock() = Some(key.clone());
         }
+        Ok(Self(Some(key)))
     }
 }
 

@@ -55,6 +55,7 @@ pub async fn open_fit(
     }
     // The key comes first: the dataset may have been deleted since the request took effect.
     if let (Some(key), Some(optimize)) = (key.clone(), &optimize)
+        && app.holding.unused_key.lock().is_none()
         && let Some(first) = app.ledger.fit_by_key(&caller, key).await?
     {
         let is_same = first.dataset == dataset && is_search_of(&app, &caller, &first, optimize).await?;

@@ -38,8 +38,8 @@ pub struct Holding {
     pub largest: u64,
     /// Once the token has been checked. With its hash, if it is one that can be revoked.
     pub bearer: OnceLock<(Caller, Option<Digest>)>,
-    /// The idempotency key, if the route takes one.
-    pub key: OnceLock<String>,
+    /// The idempotency key of a POST, if no try had used it when this one began.
+    pub unused_key: Mutex<Option<String>>,
     pub condition: OnceLock<Condition>,
     claims: Mutex<Vec<Claim>>,
 }
@@ -51,7 +51,7 @@ impl Holding {
             shares,
             largest,
             bearer: OnceLock::new(),
-            key: OnceLock::new(),
+            unused_key: Mutex::default(),
             condition: OnceLock::new(),
             claims: Mutex::default(),
         })

@@ -24,6 +24,12 @@ impl State {
             Command::Bearer { token, caller, order, .. } => {
                 self.check_token(token).map_or(Need::Minor, |()| self.need_of_order(caller, order))
             }
+            // A run's map has been paid for, and so is announced with one byte, beyond its owner's quotas.
+            Command::Arrive { member, caller: Caller { role: Role::Operator, .. }, bytes: 1, .. }
+                if self.runs_of(*member).next().is_some() =>
+            {
+                Need::Outcome
+            }
             Command::Arrive { .. } => Need::Growth,
             Command::Report { .. } | Command::Finish { .. } => Need::Outcome,
             Command::EndArrival(id) if !self.arrivals.contains_key(id) => Need::Minor,
