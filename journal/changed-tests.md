@@ -332,3 +332,12 @@ One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 `full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
 The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
 It also demands again that some voter has reached its reserve. The two cases on the files of rival recoveries set their scene at most eight times, and fail after that.
+
+Three tests asserted the warning that stood in for a right answer: `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` and `test_so_it_is_in_a_stored_dataset` in `test_maps.py`, and
+`test_a_site_that_may_leak_into_its_own_predictions_is_announced` in `test_effects.py`. The same inputs must now give the right numbers and no warning. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend.
+
+| Test of tables | Change |
+|---|---|
+| `test_unused_columns_take_no_memory` | Stricter: the shell has 100 MB again. It sends five parts at once where it sent eight, and grew by 75 to 81 MB in five runs. The cost on a fast network was not measured |
+| ten rows of `test_rasters.py`; `ordered_categories_are_compared_as_text` | Stricter: they demand the answer where a refusal passed |
+| `a_nodata_that_looks_like_data_is_fitted`, `a_rounded_mean_without_a_name_is_fitted` | Their inputs are now refused, and moved to cases of their own. Each has a new input that a sound one equals, and is still expected to fail |

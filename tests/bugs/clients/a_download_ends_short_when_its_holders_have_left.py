@@ -1,4 +1,6 @@
-"""While a client is slow to read a dataset, all its holders hand it over and leave. The download must go on from the new ones."""
+"""While a client is slow to read a dataset, all its holders hand it over and leave. The download must go on from the
+new ones.
+"""
 
 import http.client
 import socket

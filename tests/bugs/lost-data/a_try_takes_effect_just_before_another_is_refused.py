@@ -1,5 +1,5 @@
-"""A try is about to be refused as `not_found` when its node is paused. The fit is opened, and another try under the same
-key takes effect. The first must then not end in a final refusal (P57).
+"""A try is about to be refused as `not_found` when its node is paused. The fit is opened, and another try under the
+same key takes effect. The first must then not end in a final refusal (P57).
 
 The pause has to fall between two of the node's calls, so the case sweeps its moment over many rounds.
 """

@@ -1,5 +1,6 @@
-"""A file has two copies. One holder's disk is replaced by one that is too full for it, like all the others. That node must
-not become ready even after an hour, since a rollout would then wipe the last copy (P45, P49). It is ready once it has room.
+"""A file has two copies. One holder's disk is replaced by one that is too full for it, like all the others. That node
+must not become ready even after an hour, since a rollout would then wipe the last copy (P45, P49). It is ready once
+it has room.
 
 A full node that was only restarted has wiped nothing, and so is ready after the hour.
 """

@@ -1,5 +1,6 @@
-"""An old copy of one voter's folder is put back, and a second voter's disk is empty or a stranger's. The third voter has
-been down since before the result was saved. They must wait, and not deny it (P47). With the true folder back they serve it.
+"""An old copy of one voter's folder is put back, and a second voter's disk is empty or a stranger's. The third voter
+has been down since before the result was saved. They must wait, and not deny it (P47). With the true folder back they
+serve it.
 """
 
 import shutil
