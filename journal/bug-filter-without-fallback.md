@@ -13,12 +13,27 @@
 Independent testing of the numerics found 600 stations at 30 times refused as `too_large` on a node where `--method kronecker` answers. The filter keeps its guess of a panel's size if that covers the truth, and in that guess a third of the panel is gaps, which cost the fallback much memory.
 It now gets the counted size. The test is `tests/bugs/numbers/the_filters_fallback_is_too_large_for_a_guessed_panel.py`.
 
+## Double-double took the fallback's place
+
+A smooth panel with next to no nugget was refused by both methods. Nearly all of the filter's bound was the worst case of its entries' rounding, and next to nothing was what the probes saw.
+
+So a second attempt now takes the check's product in double-double, and a third the filter too (Lemma 53a). That answers all that the fallback did, and needs no shared times, so the fallback is gone.
+These are the bounds in tolerances, for 100 stations at 300 times:
+
+| Nugget | In double | With the product | And the filter |
+|---|---|---|---|
+| 1e-6 | 458 | 0.005 | |
+| 1e-9 | 127,000 | 0.40 | |
+| 1e-12 | infinite | 7.7 | 0.004 |
+| 0 | infinite | 8.4 | 0.011 |
+
+Two attempts took 0.6 core-seconds, and three 1.9.
+
+Holding these against exact values showed another fault. With draws and a nugget of 1e-8, a map's variances were up to 270,000 times too large: within their bound, but with no warning. The filter's maps now warn as all others do.
+
+The tests are `tests/test_smooth_panels.py`, against 45 digits, and `tests/bugs/numbers/a_smooth_panel_with_next_to_no_nugget_is_refused.py`. [Outages](bug-regional-outage.md) have their own entry.
+
 ## Still open
 
-A smooth panel with next to no nugget is refused by both methods. We tried three with the fallback, of 20 and 100 stations and nuggets from 1e-9 to 1e-6, and the filter's bounds of 7e-7 to 4e-5 stood.
-They would need the filter in double-double, which was not built. `tests/bugs/numbers/a_smooth_panel_with_next_to_no_nugget_is_refused.py` is expected to fail.
-
-An outage of a region gets a large panel refused too, and its validation with it: 2,400 stations, of which 30% miss four of ten times. The square of the gaps' defect is 1.8, against 0.0002 for the complete panel, so there is no bound to plan a retry from.
-We built a retry with a budget 256 times smaller. The complete panel's defect fell by as much, but that of the gaps only to 0.39, so the retry was taken out again.
-So the windows overlook something that no budget brings in. A guess: a leaf on the outage's edge does not count as part of it, and so does not join the halo.
-`tests/bugs/numbers/a_regional_outage_gets_a_large_panel_refused.py` is expected to fail.
+The pass backwards, a map's covariances and the simulation are in double. So the third attempt gives no gradient, and a map can miss its own bound from a nugget of about 1e-11 of the variance: 10 of 40 drawn panels did.
+`tests/bugs/numbers/a_map_of_a_smooth_panel_without_noise_is_refused.py` is expected to fail.

@@ -35,6 +35,8 @@ Two more runs of maps were given up, one after 10 minutes in one evaluation. A p
 
 **Left.** A number has no seal while it is being made: while a file is parsed, a table is filled, a task works out a term of a gradient, or the verdict is reached. The sums of those terms and the answer
 [are sealed now](bug-flipped-bit-in-an-answer.md). Only doing the work twice would show such a flip, which for a gradient means its products, its traces and the tables of its derivatives, and so twice its time. That was not done.
+The covariance's tables, a dataset's rows and columns, and the slices of a large one are now made until two in a row agree (`made_twice`; `a_bit_that_flips_while_a_file_is_read_changes_no_number` in `crates/geometry/tests/dataset.rs`).
+The typed form of a file over 1 MiB is still parsed once. A gradient's tasks free the pairs that they read and share what they make, so running one twice would neither work nor be independent.
 And no program can close the last step: whatever compares two results, or writes the response, can itself be hit. That takes error-correcting memory.
 A node that is lost is not asked for its seals, though its sums may already count. That takes two faults at once.
 

@@ -23,6 +23,10 @@ and that was done only if the log-likelihood could then pass. Now it is also don
 On 300 sites with a smoothness of 2.5, leave-one-out is now answered with any nugget or none, and draws down to 1e-12. Against 30 digits, the draws' means were within 4e-6 standard errors, and their variances at most 2.1% too large.
 The tests are `numbers/smooth_data_without_a_nugget_cannot_be_validated` and `clients/draws_with_next_to_no_nugget_are_refused` in `tests/bugs`.
 
-**Still open.** Draws with less noise than the simulation's jitter would need that simulation in double-double, which was not built. Expected to fail: `tests/bugs/numbers/smooth_draws_without_a_nugget_are_refused.py`.
+**Without a nugget** the jitter is now cut down to the noise, as far as 1e-14. What is left is about what rounding does to the variance itself, so such draws are no longer refused.
+In five models with variances down to 1e-12 of the field's, the spread of 4,000 draws was 0.98 to 1.03 times the exact one, as chance allows. In a sixth, with 1e-14, it was up to 1.7 times, where the map's own standard error was 5.2 times too large and had its warning.
+The test is `tests/bugs/numbers/smooth_draws_without_a_nugget_are_refused.py`. With such a nugget, a seed's draws change from about their sixth digit.
+
+**Still open.** A matrix that is singular in double would need the regressions and the simulation in double-double. Expected to fail: `tests/bugs/numbers/draws_from_a_matrix_that_is_singular_in_double_are_refused.py`.
 
 Cost: an evaluation for every 4,096 sites of such a map. Saved draws or leave-one-out may lack `logdet`, `logdet_information` and `quadratic`, where they were refused before.

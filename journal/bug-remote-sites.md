@@ -59,4 +59,4 @@ The seeds were fresh. The first two rows have the numerics of 38f60e09, and the 
 - No fit of 800,000 sites was run, and no gang of more than five nodes. Cells now have more neighbours beside gaps, so a wide gang may be sent more.
 - No new attempt was made at [strong trends](bug-endless-range.md), [ill-conditioned hypotheses](bug-hypothesis-out-of-reach.md) or [terms on flagged rows](bug-fewer-sound-rows-than-terms.md).
   Each needs more of the arithmetic in double-double, and keeps its test that is expected to fail.
-- Five small predictions were once seen to be `inaccurate` by the multiscale method and answered by the whole factor. That was not looked into.
+- Five small predictions were `inaccurate` by the multiscale method and answered by the whole factor. That has [its own entry](bug-short-map-without-digits.md).

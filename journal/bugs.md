@@ -152,7 +152,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A fit in extreme units had a bad start](bug-warm-start-in-extreme-units.md)
 - [Under REML, the gradient by a field of very long range was far off](bug-reml-gradient-of-a-long-field.md)
 - [The gradient and the standard errors of a field that is lost in rounding were wrong](bug-derivatives-below-rounding.md)
-- [A mean was refused if a term rested on flagged rows (open beyond 1e40)](bug-fewer-sound-rows-than-terms.md)
+- [A mean was refused if a term rested on flagged rows (open beyond 1e80)](bug-fewer-sound-rows-than-terms.md)
 - [A bit that flipped in a map's fitted mean gave wrong means](bug-flipped-mean-of-a-map.md)
 - [Under REML, repeated rows with unequal known noise could make the nugget's standard error far too small](bug-deviations-that-the-mean-uses-up.md)
 - [Expected standard errors scattered (mended, but for one evaluation of a large weak field)](bug-scattered-information.md)
@@ -397,8 +397,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
-- [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
-- [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
+- [A rough anisotropic field was refused if two sites all but coincide (open far from the origin)](bug-rough-field-placed.md)
+- [Smooth panels with next to no nugget were refused (open for their maps)](bug-filter-without-fallback.md#still-open)
+- [An outage of a region got a large panel refused](bug-regional-outage.md)
+- [Solids gave way late, and were then refused](bug-solids.md)
+- [A short prediction that began as a map got no more digits](bug-short-map-without-digits.md)
 - [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
 - [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
 - [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)

@@ -4,8 +4,9 @@
     CHOLLA_BIN=target/release/cholla python tests/layouts.py --count 200
 
 Each seed gives a layout, perhaps some remote sites, a plain Matérn model and values from it. An evaluation that falls
-back on another method, is refused, or has to be cancelled is a failure. `--seed S --count 1` repeats one, given the
-same `--sites` and `--layer`. tests/search.py is the search for wrong numbers.
+back on another method, is refused, or has to be cancelled is a failure. Only a solid may fall back, since the whole
+factor is the quicker where it fits. `--seed S --count 1` repeats one, given the same `--sites` and `--space`.
+tests/search.py is the search for wrong numbers.
 """
 
 import argparse
@@ -25,6 +26,9 @@ EARTH_KM = 6371.0
 WAVES = 100
 # An evaluation is cancelled after this long for each site, which is about a hundred times the usual.
 MOST_SECONDS_A_SITE = 0.005
+# A solid has so many times as long, and so many times fewer sites at most.
+SOLID_SLOWER, SOLID_SMALLER = 8, 5
+SPACES = ["surface"] * 15 + ["z", "time"] * 2 + ["solid"]
 
 
 def between(rng, low, high, size=None):
@@ -116,26 +120,42 @@ def across_a_layer(rng, n, spacing):
     return heights
 
 
+def through_a_solid(rng, points, remote):
+    """Heights that span about as much as the sites do. The first few sites are `remote`, some in height too."""
+    heights = np.ptp(points[remote:], axis=0).min() * between(rng, 0.3, 1) * rng.random(len(points))
+    heights[:remote] *= rng.choice([1, 1, -3, 1e3])
+    return heights
+
+
+def spacing_of(points):
+    return np.median(KDTree(points).query(points[-1000:], 17)[0][:, -1]) / 2
+
+
 @dataclasses.dataclass
 class Layout:
     name: str
     table: pd.DataFrame
     point: dict
     options: dict = dataclasses.field(default_factory=dict)
+    is_solid: bool = False
 
     @classmethod
-    def drawn(cls, seed, sites, remote=None, layer=None):
+    def drawn(cls, seed, sites, remote=None, space="surface"):
         rng = np.random.default_rng(seed)
-        n = round(between(rng, *sites))
+        is_solid, layer = space == "solid", space if space in ("z", "time") else None
+        n = round(between(rng, sites[0], max(sites[0], sites[1] / SOLID_SMALLER**is_solid)))
         main = rng.choice([square, grid, islands, towns, towns, coast, roads])
         remote = remote or rng.choice([stations, territories, typos] + [nothing] * (main not in (square, grid)))
         points = rng.permutation(main(rng, n))
         moved = remote(rng, points)
         points[: len(moved)] = moved
         columns = {"x": points[:, 0], "y": points[:, 1]}
-        if rng.random() < 1 / 3 and not layer:
+        if rng.random() < 1 / 3 and space == "surface":
             columns, points = on_the_sphere(rng, points)
-        spacing = np.median(KDTree(points).query(points[-1000:], 17)[0][:, -1]) / 2
+        if is_solid:
+            columns["z"] = through_a_solid(rng, points, len(moved))
+            points = np.column_stack([points, columns["z"]])
+        spacing = spacing_of(points)
         smoothness, nugget = rng.choice([0.5, 0.8, 1.0, 1.5]), between(rng, 0.01, 0.5)
         scale = spacing * between(rng, 0.5, 100)
         if layer:
@@ -146,14 +166,14 @@ class Layout:
         # In these units the log-likelihood is far from zero, where no relative bound could be kept.
         values = 10 * (np.sqrt(2 / WAVES) * field + np.sqrt(nugget) * rng.standard_normal(n))
         name = (
-            f"{n} sites, {main.__name__} and {remote.__name__}, {' '.join(columns)},"
+            f"{n} sites, {main.__name__} and {remote.__name__}, {' '.join(columns)}{' (solid)' * is_solid},"
             f" range {scale / spacing:.2g} spacings, smoothness {smoothness}, nugget {nugget:.2g}"
         )
         point = {"variance": 100, "range": scale, "smoothness": smoothness, "nugget": 100 * nugget}
         table = pd.DataFrame(columns | {"value": values})
         if layer == "time":
             return cls(name, table, point | {"time_range": scale}, {"covariance": "spacetime"})
-        return cls(name, table, point)
+        return cls(name, table, point, is_solid=is_solid)
 
 
 def outcome(cluster, layout):
@@ -161,10 +181,10 @@ def outcome(cluster, layout):
     dataset = cluster.upload(layout.table.to_csv(index=False))
     fit = cluster.new_fit(dataset)
     seq, failure = cluster.submit(fit, layout.point, **layout.options), None
-    deadline = time.monotonic() + MOST_SECONDS_A_SITE * len(layout.table)
+    deadline = time.monotonic() + MOST_SECONDS_A_SITE * len(layout.table) * SOLID_SLOWER**layout.is_solid
     while cluster.request("GET", f"/v1/fits/{fit}/evaluations/{seq}?wait=1")["state"] not in ("saved", "failed"):
         runs = cluster.request("GET", "/v1/runs")["runs"]
-        if any(run["fit"] == fit and run["method"] != "multiscale" for run in runs):
+        if not layout.is_solid and any(run["fit"] == fit and run["method"] != "multiscale" for run in runs):
             failure = "fell back"
         elif time.monotonic() > deadline:
             failure = failure or "cancelled"
@@ -175,7 +195,7 @@ def outcome(cluster, layout):
     cluster.request("DELETE", f"/v1/datasets/{dataset}")
     if evaluation["state"] != "saved":
         return failure or f"refused as {evaluation['error']['code']}", evaluation
-    return "answered" if evaluation["report"]["method"] == "multiscale" else "fell back", evaluation
+    return "answered" if layout.is_solid or evaluation["report"]["method"] == "multiscale" else "fell back", evaluation
 
 
 def main():
@@ -183,17 +203,19 @@ def main():
     parser.add_argument("--seed", type=int, default=secrets.randbits(32), help="that of the first layout")
     parser.add_argument("--count", type=int, default=20)
     parser.add_argument("--sites", type=int, nargs=2, default=[20_000, 400_000], metavar=("FEWEST", "MOST"))
-    parser.add_argument("--layer", choices=["z", "time"], help="a third coordinate, along which the layouts are thin")
+    parser.add_argument("--space", choices=sorted(set(SPACES)), help="`z` and `time` are thin layers; by default any")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=2)
+    parser.add_argument("--memory", default="4GiB", help="of each node")
     options, outcomes, retried = parser.parse_args(), Counter(), 0
     print(BINARY, flush=True)
     with (
         tempfile.TemporaryDirectory() as folder,
-        Cluster(options.nodes, folder, threads=options.threads, flags=["--memory", "4GiB"]) as cluster,
+        Cluster(options.nodes, folder, threads=options.threads, flags=["--memory", options.memory]) as cluster,
     ):
         for seed in range(options.seed, options.seed + options.count):
-            layout, began = Layout.drawn(seed, options.sites, layer=options.layer), time.monotonic()
+            space = options.space or SPACES[seed % len(SPACES)]
+            layout, began = Layout.drawn(seed, options.sites, space=space), time.monotonic()
             ended, evaluation = outcome(cluster, layout)
             retries = evaluation.get("report", {}).get("retries") or ""
             outcomes[ended] += 1

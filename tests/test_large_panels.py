@@ -4,7 +4,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import scipy.linalg
-from cluster import refusal
+from cluster import Cluster, refusal
 from dense_network import Network, axes_of, point_of, with_values
 from test_effects import MEAN, REML, assert_within_bounds, evaluate, fitted, opened, rows_of
 
@@ -143,6 +143,38 @@ def test_it_is_chosen_for_more_stations_than_the_filter_takes(cluster):
     assert abs(answer["loglik"] / dense.loglik() - 1) <= answer["error_bound"] <= 1e-8
 
 
+def test_the_filter_stands_in_if_the_cluster_can_hold_it(tmp_path):
+    rows, parameters = many_stations()
+    parameters["nugget"], answers = 0, {}
+    for memory in "512MiB", "2GiB":
+        with Cluster(1, tmp_path / memory, flags=["--memory", memory]) as own:
+            answers[memory] = own.evaluate(opened(own, rows), parameters, covariance="separable")
+    assert (
+        answers["512MiB"]["error"]["code"] == "inaccurate"
+        and "raise the nugget" in answers["512MiB"]["error"]["message"]
+    )
+    assert answers["2GiB"]["loglik"] == pytest.approx(Network(rows, parameters).loglik(), rel=1e-10)
+
+
+OUTAGES = {
+    "a strip": lambda rows: rows.x < 0.3,
+    "a disc": lambda rows: np.hypot(rows.x - 0.5, rows.y - 0.45) < 0.25,
+    "most of a corner": lambda rows: (rows.x + rows.y < 0.9) & (1e4 * rows.x % 1 < 0.8),
+}
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_an_outage_gets_the_filters_answer(cluster, outage):
+    rows, parameters = many_stations(stations=1_500, times=6)
+    fit = opened(cluster, rows[~(OUTAGES[outage](rows) & rows.time.between(2, 4))])
+    ours, filtered = (
+        cluster.evaluate(fit, parameters | {"nugget": 0.2}, covariance="separable", method=it)
+        for it in ("kronecker", "kalman")
+    )
+    assert ours["report"]["method"] == "kronecker"
+    assert abs(ours["loglik"] / filtered["loglik"] - 1) <= ours["error_bound"] + filtered["error_bound"]
+
+
 def test_what_it_cannot_do_is_refused_with_a_remedy(cluster):
     rows, parameters = many_stations()
     count = np.arange(len(rows))
@@ -157,5 +189,6 @@ def test_what_it_cannot_do_is_refused_with_a_remedy(cluster):
         assert remedy in str(refusal(opened, cluster, data, optimize=fields | {"covariance": "network"}))
     draws = {"predict": rows[:2].to_dict("list"), "draws": 2, "covariance": "separable"}
     assert "there are no draws" in cluster.evaluate(opened(cluster, rows), parameters, **draws)["error"]["message"]
+    rows, _ = many_stations(stations=20_000)
     error = cluster.evaluate(opened(cluster, rows), parameters | {"nugget": 0}, covariance="separable")["error"]
     assert error["code"] == "inaccurate" and "raise the nugget" in error["message"]

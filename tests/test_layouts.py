@@ -16,6 +16,6 @@ def test_layouts_with_cells_that_straddle_gaps_pass_at_once(tmp_path):
 def test_layers_with_wrong_heights_or_times_pass_at_once(tmp_path):
     with Cluster(1, tmp_path, threads=2) as cluster:
         for seed, layer in (1, "z"), (3, "time"), (20, "z"), (23, "time"):
-            layout = Layout.drawn(seed, [20_000, 50_000], layer=layer)
+            layout = Layout.drawn(seed, [20_000, 50_000], space=layer)
             ended, evaluation = outcome(cluster, layout)
             assert ended == "answered" and not evaluation["report"]["retries"], layout.name

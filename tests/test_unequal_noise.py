@@ -4,6 +4,7 @@ import dense_gradient
 import dense_models
 import exact
 import maps
+import mpmath
 import numpy as np
 import pandas as pd
 import pytest
@@ -140,10 +141,7 @@ def test_a_mean_is_fitted_where_all_but_a_few_rows_are_flagged(cluster, way, row
     assert max(exact.Solution(sites, False, table.value.to_numpy(), POINT, terms, noise=table.noise.to_numpy()).shares(answer).values()) <= 1
 
 
-FAR_BEYOND = pytest.mark.xfail(strict=True, reason="journal/bug-fewer-sound-rows-than-terms.md")
-
-
-@pytest.mark.parametrize("sound, huge", [(2, 1e20), (3, 1e40), (57, 1e20), (57, 1e60), pytest.param(2, 1e60, marks=FAR_BEYOND)])
+@pytest.mark.parametrize("sound, huge", [(2, 1e20), (3, 1e40), (57, 1e20), (57, 1e60)])
 def test_terms_may_rest_on_flagged_rows_alone(cluster, sound, huge):
     rng, rows, names = np.random.default_rng(2), np.arange(60), ["height", "level", "slope"]
     table = observed(rng, rng.random((60, 2)), np.where(rows < sound, 0.1, huge)).assign(level=1.0 * (rows > 57), slope=rng.random(60))
@@ -152,6 +150,39 @@ def test_terms_may_rest_on_flagged_rows_alone(cluster, sound, huge):
         answer = evaluate(cluster, table, noise="noise", mean={"covariates": names, "reml": reml}, **way)
         solution = exact.Solution(sites, False, table.value.to_numpy(), POINT, terms, reml, noise=table.noise.to_numpy())
         assert max(solution.shares(answer).values()) <= 1
+
+
+FAR_BEYOND = pytest.mark.xfail(strict=True, reason="journal/bug-fewer-sound-rows-than-terms.md")
+
+
+@pytest.mark.parametrize("sound, huge", [(2, 1e60), (1, 1e60), (3, 1e60), (2, 1e80), pytest.param(2, 1e90, marks=FAR_BEYOND)])
+def test_they_may_under_a_noise_that_is_beyond_thirty_digits(cluster, sound, huge, seed=2):
+    """`exact` has too few for that. The first new site has the covariates of a sound row, so its variance is small."""
+    rng, rows, names = np.random.default_rng(seed), np.arange(60), ["height", "level", "slope"]
+    table = observed(rng, rng.random((60, 2)), np.where(rows < sound, 0.1, huge)).assign(level=1.0 * (rows > 57), slope=rng.random(60))
+    new = table[["x", "y", *names]].iloc[[0, 30]].assign(x=0.5)
+    with mpmath.workdps(150):
+        x, y, *covariates = (np.array([mpmath.mpf(it) for it in [*table[name], *new[name]]]) for name in new)
+        r = (np.subtract.outer(x, x) ** 2 + np.subtract.outer(y, y) ** 2) ** 0.5 / POINT["range"]
+        field = POINT["variance"] * (1 + r) * np.vectorize(mpmath.exp)(-r)
+        terms = np.column_stack([np.ones(62), *covariates])
+        # The kriging equations: the rows, the terms, the new sites and the values. Elimination leaves every answer.
+        system, sites = np.full((67, 67), mpmath.mpf(0)), np.r_[:60, 64:66]
+        system[np.ix_(sites, sites)], system[sites, 60:64], system[60:64, sites] = field, terms, terms.T
+        system[rows, rows] += table.noise.to_numpy() + np.full(60, mpmath.mpf(POINT["nugget"]))
+        system[66, :60] = system[:60, 66] = [mpmath.mpf(it) for it in table.value]
+        for k in range(64):
+            system[k + 1 :, k + 1 :] -= np.outer(system[k + 1 :, k] / np.array(system[k, k]), system[k, k + 1 :])
+        logs = [mpmath.log(abs(pivot)) + mpmath.sign(pivot) * mpmath.log(2 * mpmath.pi) for pivot in system.diagonal()]
+        logliks = [float(system[66, 66] - sum(logs[:count])) / 2 for count in (60, 64)]
+    means, variances = -system[66, 64:66].astype(float), system.diagonal()[64:66].astype(float)
+    for way, reml in zip(WAYS, [False, True] * 2):
+        answer = evaluate(cluster, table, noise="noise", mean={"covariates": names, "reml": reml}, **way)
+        volume = reml * np.linalg.slogdet((terms[:60].T @ terms[:60]).astype(float))[1] / 2
+        assert abs(answer["loglik"] / (logliks[reml] + volume) - 1) <= answer["error_bound"] + 3e-16
+    found = evaluate(cluster, table, noise="noise", mean={"covariates": names}, predict=new.to_dict("list"))["prediction"]
+    assert (abs(found["mean"] - means) <= 1e-3 * np.sqrt(variances)).all()
+    assert found["variance"] == pytest.approx(variances, rel=1e-3)
 
 
 def test_a_fit_with_known_noise_does_not_depend_on_the_units(cluster):

@@ -41,6 +41,11 @@ pub struct Predicted {
 }
 
 impl Checked {
+    /// A bound on `|U'y|`, for any `y` whose entries are at most 1 (Lemma 10).
+    pub fn whitened_length_of_errors(&self) -> f64 {
+        self.defects.unseen.whitened / self.defects.entry_error
+    }
+
     /// From a target's simple kriging of each of the data's vectors: its mean, with a bound on the error; and what estimating the
     /// mean's coefficients adds to its variance, with the most that that may be. `gap_error` bounds the error of a direction's
     /// kriging less its `trend`.

@@ -11,7 +11,7 @@ use geometry::{Columns, DataError, Dataset, MarkedSites, Marks, Paged};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Twofold, checksum_of};
 
-use crate::terms::{AllRows, Products, Terms, combine, precise_dot};
+use crate::terms::{AllRows, Products, Terms, combine, exact_sum, precise_dot};
 use crate::transformation::{self, Basis, NoLogarithm};
 use crate::{MAX_LEVELS, SmallFactor, Vector};
 
@@ -21,6 +21,8 @@ pub const MAX_COVARIATES: usize = 100;
 const MOST_MAGNIFICATION: f64 = 1e8;
 /// A term rests on the flagged rows if the others see less than this share of its square.
 const FAINT: f64 = 1e-6;
+/// Each part of a vector's weights gains it about 15 digits, and a noise has at most 600 more than another.
+const MOST_PARTS: usize = 24;
 /// A row alone determines a coefficient if its leverage is this near 1.
 const ALONE: f64 = 1e-24;
 /// The basis has lost digits of the other rows if an entry of a term is this many times all its others.
@@ -97,7 +99,7 @@ pub enum MeanError {
 pub struct Design {
     mean: Mean,
     vectors: Vec<Paged<f64>>,
-    /// Each vector as a combination of the mean's terms, to which the residual adds the values.
+    /// Each vector as a combination of the mean's terms, to which the residual adds the values. It may have several [parts](combine).
     weights: Vec<Vec<f64>>,
     log_volume: f64,
     /// How many of the vectors are indicators.
@@ -249,7 +251,11 @@ impl Design {
 
     /// The coefficients of the mean's terms in this combination of the vectors.
     pub fn coefficients(&self, combination: &[f64]) -> Vec<f64> {
-        combine(&self.weights, combination, self.mean.terms())
+        let terms = self.mean.terms();
+        let added_up = |parts: &Vec<f64>| {
+            (0..terms).map(|term| exact_sum(parts[term..].iter().step_by(terms).copied())).collect()
+        };
+        combine(&Vec::from_iter(self.weights.iter().map(added_up)), combination, terms)
     }
 
     /// The log-determinant of the basis's Gram matrix: zero, but for rounding.
@@ -366,7 +372,8 @@ impl Weights {
             if gram.at(k, k).hi - precise_dot(&shared, &shared).hi > faint {
                 sound.push(k);
             } else if !sound.is_empty() {
-                self.take_out(k, (&sound, &factor), (rows, most));
+                (0..2).for_each(|_| self.take_out(k, (&sound, &factor), (rows, most)));
+                self.take_out_the_rest(k, (&sound, &factor), (rows, most));
             }
         }
         if sound != basis {
@@ -374,7 +381,12 @@ impl Weights {
         }
         let factor = gram.factor_of(basis)?;
         self.vectors[0].split_last_mut()?.1.fill(0.0);
-        self.take_out(0, (basis, &factor), (rows, most));
+        for _ in 0..2 {
+            self.take_out(0, (basis, &factor), (rows, most));
+            if sound != basis {
+                self.take_out_the_rest(0, (&sound, &gram.factor_of(&sound)?), (rows, most));
+            }
+        }
         Some(())
     }
 
@@ -385,18 +397,43 @@ impl Weights {
         (some, factor): (&[usize], &SmallFactor),
         (rows, most): (&dyn AllRows, f64),
     ) {
-        let theirs = Vec::from_iter(some.iter().map(|&other| self.vectors[other].clone()));
-        for _ in 0..2 {
-            let overlaps = self.gram(rows, Some(most)).overlaps(k, some);
-            let step = combine(&theirs, &factor.solve(overlaps), self.vectors[k].len());
-            self.vectors[k].iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
+        let overlaps = self.gram(rows, Some(most)).overlaps(k, some);
+        let step = self.combined(some, &factor.solve(overlaps));
+        self.vectors[k].iter_mut().zip(step).for_each(|(weight, step)| *weight -= step);
+    }
+
+    /// The rounding of its weights leaves a little of those others in it, which can outweigh all that very noisy rows say.
+    /// So it gets further parts until it does not.
+    fn take_out_the_rest(
+        &mut self,
+        k: usize,
+        (some, factor): (&[usize], &SmallFactor),
+        (rows, most): (&dyn AllRows, f64),
+    ) {
+        for _ in 1..MOST_PARTS {
+            let gram = self.gram(rows, Some(most));
+            let shared = factor.forward(gram.overlaps(k, some));
+            if precise_dot(&shared, &shared).hi <= gram.at(k, k).hi / 2.0 {
+                break;
+            }
+            let step = self.combined(some, &factor.backward(shared));
+            self.vectors[k].extend(step.iter().map(|weight| -weight));
         }
     }
 
+    /// About the weights of a combination of `some` vectors, of which the first has one part.
+    fn combined(&self, some: &[usize], combination: &[f64]) -> Vec<f64> {
+        let theirs = Vec::from_iter(some.iter().map(|&other| self.vectors[other].clone()));
+        combine(&theirs, combination, theirs.first().map_or(0, Vec::len))
+    }
+
     fn design(self, mean: &Mean, vector: impl Fn(Vec<f64>) -> Paged<f64>) -> Design {
+        let of_terms = |weights: &[f64]| {
+            weights.chunks(mean.terms() + 1).flat_map(|part| &part[..mean.terms()]).copied().collect()
+        };
         let design = Design {
             mean: mean.clone(),
-            weights: self.vectors.iter().map(|weights| weights[..mean.terms()].to_vec()).collect(),
+            weights: self.vectors.iter().map(|weights| of_terms(weights)).collect(),
             vectors: self.vectors.into_iter().map(vector).collect(),
             log_volume: self.log_volume,
             levels: 0,

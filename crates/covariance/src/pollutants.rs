@@ -4,6 +4,7 @@
 //! model of coregionalization. Their errors are independent, and each has its own nugget.
 
 use geometry::{MarkedSites, Marks, Panel};
+use tile::Twofold;
 
 use crate::{Extension, Model, ModelError};
 
@@ -32,8 +33,14 @@ impl Model {
 
     /// What every term is multiplied by.
     pub fn coregionalization(&self) -> Coregionalization {
+        self.exact_coregionalization().map(|row| row.map(|it| it.hi))
+    }
+
+    /// The same before it is rounded.
+    pub fn exact_coregionalization(&self) -> [[Twofold; 2]; 2] {
         let (scale, correlation) = self.second_pollutant();
-        [[1.0, scale * correlation], [scale * correlation, scale * scale]]
+        let [across, own] = [correlation, scale].map(|it| Twofold::product_of(scale, it));
+        [[1.0.into(), across], [across, own]]
     }
 
     /// Its derivative by the parameter at `index`, if it depends on that; and the unit of that parameter that it is times.

@@ -173,15 +173,34 @@ fn weight(noise: f64, most: f64) -> f64 {
 }
 
 /// A combination of `columns` that have so many `rows`, with each entry rounded once.
+///
+/// The `weights` may come in several *parts* that add up, each with a number for every column. Those can cancel to any number of digits.
 pub(crate) fn combine(columns: &[Vec<f64>], weights: &[f64], rows: usize) -> Vec<f64> {
-    let used = columns.iter().zip(weights).filter(|it| *it.1 != 0.0).collect_vec();
+    let used = columns.iter().cycle().zip(weights).filter(|it| *it.1 != 0.0).collect_vec();
     let entry = |row: usize| {
         if row.is_multiple_of(4096) {
             geometry::checkpoint();
         }
-        CompensatedSum::of_products(used.iter().map(|&(column, &weight)| (column[row], weight))).value()
+        let factors = used.iter().map(|&(column, &weight)| (column[row], weight));
+        match weights.len() > columns.len() {
+            true => exact_sum(factors.map(|(a, b)| Twofold::product_of(a, b)).flat_map(|it| [it.hi, it.lo])),
+            false => CompensatedSum::of_products(factors).value(),
+        }
     };
     (0..rows).map(entry).collect()
+}
+
+/// Shewchuk's: the sum is held exactly, in doubles that do not overlap, and is rounded at the end.
+pub(crate) fn exact_sum(terms: impl Iterator<Item = f64>) -> f64 {
+    let mut held = Vec::new();
+    for mut term in terms {
+        held.retain_mut(|smaller: &mut f64| {
+            Twofold { hi: term, lo: *smaller } = Twofold::sum_of(term, *smaller);
+            *smaller != 0.0
+        });
+        held.push(term);
+    }
+    held.into_iter().sum::<Twofold>().hi
 }
 
 pub(crate) fn precise_dot(a: &[f64], b: &[f64]) -> Twofold {

@@ -196,3 +196,28 @@ fn typed_parts_give_the_same_numbers_and_refusals_as_one_text() {
         }
     }
 }
+
+/// One reading of this file has a bit flipped in each of its numbers.
+#[derive(Debug)]
+struct FlippedOnce {
+    nth: usize,
+    readings: std::sync::atomic::AtomicUsize,
+}
+
+impl geometry::Source for FlippedOnce {
+    fn text(&self, _: usize) -> Box<dyn std::io::BufRead + '_> {
+        let is_hit = self.readings.fetch_add(1, std::sync::atomic::Ordering::Relaxed) == self.nth;
+        Box::new(
+            if is_hit { "x,y,value,height\n0,3,2,5\n" } else { "x,y,value,height\n1,2,3,4\n" }.as_bytes(),
+        )
+    }
+}
+
+#[test]
+fn a_bit_that_flips_while_a_file_is_read_changes_no_number() {
+    for nth in 0..12 {
+        let dataset = Dataset::read(std::sync::Arc::new(FlippedOnce { nth, readings: 0.into() })).unwrap();
+        assert_eq!((dataset.sites().point(0), dataset.values()), ([1.0, 2.0, 0.0], &[3.0][..]));
+        assert_eq!(dataset.columns(&["height".into()]), Ok(vec![vec![4.0]]));
+    }
+}

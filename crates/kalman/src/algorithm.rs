@@ -14,6 +14,7 @@ use crate::classes::Filtering;
 use crate::information::BATCH;
 use crate::kriging::WAITING;
 use crate::map::WITNESSES;
+use crate::precise::Extended;
 
 /// What a row takes beside the numbers that are counted below.
 const ROW_BYTES: f64 = 160.0;
@@ -21,9 +22,22 @@ const ROW_BYTES: f64 = 160.0;
 const STEP_BYTES: f64 = 400.0;
 /// Work on one row, or on one entry of the state's covariance, that is no product takes as long as this many flops.
 const SCALAR_FLOPS: [f64; 2] = [1.5e5, 40.0];
+/// A flop in double-double takes as long as this many.
+const TWOFOLD_FLOPS: f64 = 15.0;
+/// As a last resort, the filter may take this many: some minutes of one core.
+const MOST_FLOPS: f64 = 1e13;
 
 /// This method.
 pub struct ByFilter;
+
+/// Whether the filter is quick enough to stand in for the method for many stations.
+pub fn is_worth_waiting_for(job: &Job) -> bool {
+    Size::of(job).pass() <= MOST_FLOPS
+}
+
+fn extended(job: &Job) -> Extended {
+    [Extended::Nothing, Extended::Product, Extended::ProductAndFilter][job.misses.min(2)]
+}
 
 impl Algorithm for ByFilter {
     fn takes_panels(&self) -> bool {
@@ -82,6 +96,11 @@ impl Algorithm for ByFilter {
             }
             _ => {}
         }
+        if extended(job) != Extended::Nothing {
+            let of_filter = if extended(job) == Extended::Product { 0.0 } else { size.pass() };
+            flops += TWOFOLD_FLOPS * (4.0 * rows * state * vectors + of_filter);
+            numbers += 4.0 * stations * state;
+        }
         numbers += targets * (6.0 + 2.0 * draws)
             + filter
             + rows * (4.0 * vectors + 3.0 * data)
@@ -112,7 +131,18 @@ impl Algorithm for ByFilter {
     }
 
     fn factor(&self, job: &Job, Ingredients { problem, setup, targets, .. }: Ingredients) -> Arc<dyn Factor> {
-        Arc::new(Filtering::new((job.request, job.nodes), problem, setup, targets))
+        Arc::new(Filtering::new((job.request, job.nodes, extended(job)), problem, setup, targets))
+    }
+
+    /// The pass backwards and the simulation are in double, so they need a panel that the filter in double can factor.
+    fn has_more_digits(&self, job @ Job { request, .. }: &Job) -> bool {
+        let is_plain =
+            request.gradient.is_empty() && request.draws.count == 0 && !request.places.are_left_out();
+        match extended(job) {
+            Extended::Nothing => request.model.family().expansions().is_some(),
+            Extended::Product => is_plain && TWOFOLD_FLOPS * Size::of(job).pass() <= MOST_FLOPS,
+            Extended::ProductAndFilter => false,
+        }
     }
 
     fn fallback(&self, _: f64, _: Option<&Checked>) -> Option<(Method, Budget)> {

@@ -26,10 +26,10 @@ use tile::{Intact, Precision, Sealed};
 use tiled::{Arithmetic, Tiling, grid};
 
 use crate::entries::EntryErrors;
-use crate::filter::Filter;
 use crate::left_out::LeftOut;
 use crate::map::{Map, NewSites};
 use crate::matrix::Matrix;
+use crate::precise::{Extended, PreciseMatrix};
 use crate::solved::{SPAN, Solved};
 
 /// The check divides by the error of an entry, so this stands for none.
@@ -44,6 +44,7 @@ struct Shared {
     source: Arc<Source>,
     order: Arc<Ordered>,
     matrix: Arc<Matrix>,
+    extended: Extended,
     nodes: usize,
     places: Places,
     new: Option<NewSites>,
@@ -52,7 +53,7 @@ struct Shared {
 
 impl Filtering {
     pub fn new(
-        (request, nodes): (&Request, usize),
+        (request, nodes, extended): (&Request, usize, Extended),
         problem: &Problem,
         setup: Arc<Setup>,
         targets: Option<Arc<Targets>>,
@@ -66,11 +67,21 @@ impl Filtering {
             NewSites { panel, sites: targets.sites.clone(), draws: request.draws, targets }
         });
         let (source, places) = (problem.source().clone(), request.places);
-        Self(Arc::new(Shared { setup, source, order, matrix, nodes, places, new, solved: OnceLock::new() }))
+        Self(Arc::new(Shared {
+            setup,
+            source,
+            order,
+            matrix,
+            extended,
+            nodes,
+            places,
+            new,
+            solved: OnceLock::new(),
+        }))
     }
 
     fn solved(&self, node: &Node) -> Result<&Solved, Failure> {
-        let Shared { setup, order, matrix, solved, .. } = &*self.0;
+        let Shared { setup, order, matrix, extended, solved, .. } = &*self.0;
         let solve = || {
             let kept = matrix.steps.iter().map(|step| step.rows.len() * (step.rows.len() + matrix.state()));
             node.memory.take(size_of::<f64>() as u64 * kept.sum::<usize>() as u64)?;
@@ -79,7 +90,7 @@ impl Filtering {
                 flops: ByPrecision { f64, ..Default::default() },
                 ..Default::default()
             });
-            Ok(Solved::new(Filter::new(matrix.clone())?, setup, order))
+            Solved::new((matrix, *extended), setup, order)
         };
         solved.get_or_init(solve).as_ref().map_err(|&failure| failure)
     }
@@ -136,7 +147,7 @@ impl Factor for Filtering {
         graph.expect([(Stage::Map, 3.0)]);
     }
 
-    /// Lemmas 49 and 53.
+    /// Lemmas 49, 53 and 53a.
     fn complete(&self, setting: Setting) -> Setting {
         let matrix = &self.0.matrix;
         let (total, errors) = (matrix.model.total_variance(), EntryErrors::of(matrix));
@@ -146,12 +157,17 @@ impl Factor for Filtering {
         // With several nuggets, a row's noise is not what the setup takes it for.
         let (setup, order) = (&self.0.setup, &self.0.order);
         let of_noise = if order.sites.has_own_noise() { Covariance::NOISE_ERROR } else { 0.0 };
+        let (entry_error, share) = match (self.0.extended, errors.share) {
+            (Extended::Nothing, None) => (errors.each, 0.0),
+            (Extended::Nothing, Some(share)) => (NO_ERROR, share),
+            _ => (PreciseMatrix::entry_error(matrix), 0.0),
+        };
         Setting {
             data_rounding: setup.data_rounding_with(order, |place| matrix.noise[place]).map(Arc::new),
             large_logarithms: diagonals.filter(|&ratio| ratio > 1.0).map(libm::log).sum::<f64>() + of_units,
             nugget: errors.floor,
-            noise_error: of_noise + errors.share.unwrap_or(0.0),
-            entry_error: errors.share.map_or(errors.each, |_| NO_ERROR),
+            noise_error: of_noise + share,
+            entry_error,
             placement_error: 0.0,
             longest_sum: SPAN,
             measurable: Parts::NONE,
@@ -224,10 +240,15 @@ mod tests {
     use geometry::Dataset;
 
     use super::*;
+    use crate::filter::Filter;
 
     /// A flipped bit in the factor moves the log-likelihood by no more than its bound, or else the check fails.
     #[test]
     fn the_check_does_not_trust_the_filter() {
+        [Extended::Nothing, Extended::Product].into_iter().for_each(harm_the_filter);
+    }
+
+    fn harm_the_filter(extended: Extended) {
         let row = |nth: u32| {
             let (station, value) = (f64::from(nth % 11), libm::sin(f64::from(nth * nth)));
             format!("{},{},{},{value}\n", station / 7.0, libm::cos(station), nth / 12)
@@ -238,12 +259,12 @@ mod tests {
         let rows = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
         let problem = rows.placed(&request.model, &request.marks).unwrap().unwrap();
         let setup = Arc::new(Setup::new(request.model, rows.design_for(&request).unwrap(), &problem, 0));
-        let attempt = Filtering::new((&request, 1), &problem, setup.clone(), None);
+        let attempt = Filtering::new((&request, 1, extended), &problem, setup.clone(), None);
         let setting = attempt.complete(Setting { sites: 240, padded: 240, longest_sum: 240, ..PLAIN });
         let checked = |harm: &dyn Fn(&mut Filter)| {
             let mut filter = Filter::new(attempt.0.matrix.clone()).unwrap();
             harm(&mut filter);
-            Checked::new(&Solved::new(filter, &setup, attempt.order()).sums, &setting)
+            Checked::new(&Solved::by((filter, extended), &setup, attempt.order()).sums, &setting)
         };
         let (truth, mut stopped) = (checked(&|_| ()), 0);
         assert!(truth.passes());

@@ -12,6 +12,7 @@
 //! | `entries`     | what the rounding of its entries can do                                |
 //! | `product`     | it, or a derivative of it, times vectors                               |
 //! | `filter`      | the factor, and the solves with it                                     |
+//! | `precise`     | that product and that factor in double-double                          |
 //! | `inverse`     | the pass from the last time to the first, for parts of the inverse     |
 //! | `solved`      | the check's sums, and the data's solutions                             |
 //! | `information` | Fisher's information, from probes                                      |
@@ -34,9 +35,10 @@ mod kriging;
 mod left_out;
 mod map;
 mod matrix;
+mod precise;
 mod product;
 mod sample;
 mod solved;
 
-pub use self::algorithm::ByFilter;
+pub use self::algorithm::{ByFilter, is_worth_waiting_for};
 pub use self::sample::Sample;

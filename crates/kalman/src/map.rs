@@ -10,12 +10,13 @@ use graph::{Failure, WORKSPACE_BYTES, note_scratch};
 use problem::Targets;
 use problem::request::Draws;
 use problem::setup::Setup;
-use queries::Prediction;
+use queries::{Loose, Prediction};
 use tile::rows::{Rows, scale};
 use tile::{Intact, Sealed};
 
 use crate::entries::EntryErrors;
 use crate::kriging::Kriging;
+use crate::precise::Extended;
 use crate::solved::Solved;
 
 /// So many targets, evenly spread, are also worked out from their covariances with every row.
@@ -80,10 +81,12 @@ impl Map<'_> {
         let own_unit = |target: usize| solved.filter.matrix.units[pollutant(target)];
         let explained = kriging.explained();
         let (mut mean, mut variance) = (vec![0.0; count], vec![0.0; count]);
+        let mut variance_errors = vec![0.0; count];
         let (mut bounds, mut discrepancies, mut excess) = ([0.0_f64; 2], [0.0_f64; 2], 0.0_f64);
-        // If the check has charged the entries' errors as a share, it has not charged those of a target (Lemma 53).
-        let EntryErrors { each, share, floor } = EntryErrors::of(&solved.filter.matrix);
-        let slip = share.map_or(0.0, |_| each * (1.5 * solved.solutions.count() as f64 / floor).sqrt());
+        // Unless the check has charged the errors of entries in double one by one, it has not charged those of a target (Lemmas 53 and 53a).
+        let EntryErrors { each, share, .. } = EntryErrors::of(&solved.filter.matrix);
+        let is_charged = share.is_none() && solved.extended == Extended::Nothing;
+        let slip = if is_charged { 0.0 } else { each * checked.whitened_length_of_errors() };
         let mut site = Kriged { vectors: Vec::new(), explained: 0.0, slip };
         kriging.products(&solved.solutions, |target, products| {
             let row = new.panel.rows[target] as usize;
@@ -103,6 +106,7 @@ impl Map<'_> {
                 discrepancies[1] = discrepancies[1].max((again.variance - one.variance).abs());
             }
             (mean[row], variance[row]) = (one.mean * unit * own, one.variance + one.variance_error);
+            variance_errors[row] = one.variance_error;
             bounds = [bounds[0].max(one.mean_error), bounds[1].max(one.variance_error)];
             let is_number = (mean[row] + one.mean_error + variance[row] * unit * unit).is_finite();
             excess = excess.max(if is_number { one.excess } else { f64::INFINITY });
@@ -116,7 +120,12 @@ impl Map<'_> {
             return Err(Failure::Unpredictable);
         }
         // With its bound added, no variance is too small.
+        let mut loose = Loose::new(sill);
         for (target, &row) in new.panel.rows.iter().enumerate() {
+            loose.add(
+                variance[row as usize] + of_variance,
+                2.0 * (variance_errors[row as usize] + of_variance),
+            );
             variance[row as usize] =
                 (variance[row as usize] + of_variance) * unit * unit * own_unit(target).powi(2);
         }
@@ -126,6 +135,7 @@ impl Map<'_> {
             variance,
             mean_error_bound: (bounds[0] + of_mean) * unit,
             variance_error_bound: 2.0 * (bounds[1] + of_variance) * unit * unit,
+            warnings: Vec::from_iter(loose.warning(false)),
             ..Prediction::default()
         })
     }

@@ -1,12 +1,17 @@
 //! The first-order check of a filter (Lemmas 7 and 49), and the solutions that it leaves for the queries.
 
+use std::sync::Arc;
+
 use check::{Direction, PROBES, Sums};
+use graph::Failure;
 use problem::Ordered;
 use problem::setup::Setup;
 use tile::rows::{Rows, add};
 use tile::{Original, Sealed};
 
 use crate::filter::Filter;
+use crate::matrix::Matrix;
+use crate::precise::{Extended, PreciseMatrix};
 
 /// The rows whose sums are taken together.
 pub const SPAN: usize = 2_048;
@@ -20,13 +25,28 @@ pub enum Stream {
 
 pub struct Solved {
     pub filter: Filter,
+    pub extended: Extended,
     pub sums: Sums,
     /// `x - U z` for each of the data's vectors. Its product with any `c` is the `c'x - (U'c)'z` of Lemma 20.
     pub solutions: Sealed<Rows>,
 }
 
 impl Solved {
-    pub fn new(filter: Filter, setup: &Setup, order: &Ordered) -> Self {
+    pub fn new(
+        (matrix, extended): (&Arc<Matrix>, Extended),
+        setup: &Setup,
+        order: &Ordered,
+    ) -> Result<Self, Failure> {
+        let filter = match extended {
+            Extended::ProductAndFilter => {
+                Filter { matrix: matrix.clone(), updates: PreciseMatrix::new(matrix).updates()? }
+            }
+            _ => Filter::new(matrix.clone())?,
+        };
+        Ok(Self::by((filter, extended), setup, order))
+    }
+
+    pub fn by((filter, extended): (Filter, Extended), setup: &Setup, order: &Ordered) -> Self {
         let matrix = filter.matrix.clone();
         let mut sums = Sums { log_pivots: filter.logdet(), checksum: filter.checksum(), ..Sums::default() };
         let (rows, data) = (matrix.rows(), setup.data_vectors());
@@ -34,7 +54,11 @@ impl Solved {
         let (whitened, mut draw) = (filter.whiten(values()), setup.draw(Stream::Check as u64));
         let g = Rows::from_fn(rows, data + PROBES, |r, c| if c < data { whitened[r][c] } else { draw() });
         let x = filter.back(g.clone());
-        let (mut product, given) = (matrix.operator().times(&matrix, &x), values());
+        let mut product = match extended {
+            Extended::Nothing => matrix.operator().times(&matrix, &x),
+            _ => PreciseMatrix::new(&matrix).times(&x),
+        };
+        let given = values();
         (0..rows).for_each(|row| add(&mut product[row], -1.0, &given[row]));
         let z = filter.whiten(product);
         for first in (0..rows).step_by(SPAN) {
@@ -50,7 +74,7 @@ impl Solved {
         }
         let errors = filter.back(Rows::from_fn(rows, data, |r, c| z[r][c]));
         let solutions = Rows::from_fn(rows, data, |r, c| x[r][c] - errors[r][c]).into();
-        Self { filter, sums, solutions }
+        Self { filter, extended, sums, solutions }
     }
 
     /// The solutions for some directions of the data, of which there must be one at least.

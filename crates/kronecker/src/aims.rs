@@ -26,6 +26,8 @@ pub enum Effort {
 
 pub struct Aims {
     pub is_checked: bool,
+    /// Whether an earlier attempt has missed.
+    pub is_a_retry: bool,
     /// The error in twice the log-likelihood.
     pub allowed: f64,
     /// What the windows may leave of the square of a defect.
@@ -55,6 +57,7 @@ impl Aims {
         let defect = (total / (1.0 + 6.0 * total).sqrt()).min(MOST_DEFECT);
         Self {
             is_checked: true,
+            is_a_retry: budget < 1.0,
             allowed,
             gaps_knots: 0.06 * allowed / grid.gaps().max(grid.rows().div_ceil(100)) as f64,
             far_field: 1e-3 * allowed.min(0.05),
@@ -70,6 +73,7 @@ impl Aims {
         let knots = 0.2 * (defect / grid.cells() as f64).sqrt();
         Self {
             is_checked: false,
+            is_a_retry: false,
             allowed: defect,
             defect,
             complete_knots: knots,

@@ -18,8 +18,10 @@
 //! | `pilot`     | a guess at the size of the log-likelihood                                     |
 //! | `aims`      | how the error that is allowed is shared out                                   |
 //! | `ground`    | all that the tasks of one attempt share                                       |
-//! | `windows`   | choosing each block's window                                                  |
 //! | `regression` | a block's regression on its window, and its trace                            |
+//! | `local`     | the entries of `H` within one window                                          |
+//! | `trial`     | where the regression of a block's gaps has its weight                         |
+//! | `windows`   | choosing each block's window                                                  |
 //! | `columns`   | one region's columns of a sparse factor                                       |
 //! | `complete`  | `U`, the factor of the complete panel                                         |
 //! | `gaps`      | `V`, the factor of `H`                                                        |
@@ -49,6 +51,7 @@ mod gradient;
 mod grid;
 mod ground;
 mod knots;
+mod local;
 mod map;
 mod modes;
 mod pilot;
@@ -58,11 +61,12 @@ mod regression;
 mod rounds;
 mod solution;
 mod targets;
+mod trial;
 mod variances;
 mod vectors;
 mod windows;
 
-pub use self::algorithm::{ByModes, is_able, takes};
+pub use self::algorithm::{ByModes, takes};
 pub use self::draft::Draft;
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;

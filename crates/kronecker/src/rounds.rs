@@ -186,7 +186,7 @@ impl Task<'_> {
             self.keep(&complete.columns, &complete.sums)?;
             let each = windows
                 .iter()
-                .map(|it| [variables(&ground.cells, &it.pieces), gaps::gaps_in(ground, it)])
+                .map(|it| [variables(&ground.cells, &it.pieces), windows::gaps_in(ground, it)])
                 .collect_vec();
             let variables = union(each.iter().map(|it| &it[0]).chain([&complete.columns.reach]));
             Ok(Region {
@@ -496,7 +496,7 @@ impl Task<'_> {
         })?;
         let each = windows
             .iter()
-            .map(|it| [variables(&ground.cells, &it.pieces), gaps::gaps_in(ground, it)])
+            .map(|it| [variables(&ground.cells, &it.pieces), windows::gaps_in(ground, it)])
             .collect_vec();
         Ok((windows, [0, 1].map(|nth| union(each.iter().map(|it| &it[nth])))))
     }

@@ -9,10 +9,11 @@ use tile::{Dense, Original, PANEL};
 use crate::ROUNDOFF;
 use crate::columns::places_in;
 use crate::entries::{Entries, variables};
-use crate::gaps::{Local, Probes, gaps_in, solved};
+use crate::gaps::{Probes, solved};
 use crate::ground::Ground;
+use crate::local::Local;
 use crate::targets::{Layout, Wanted};
-use crate::windows::Window;
+use crate::windows::{Window, gaps_in};
 
 /// The targets that are worked on at once, times the gaps and the variables of their window.
 const AT_ONCE: usize = 1 << 23;

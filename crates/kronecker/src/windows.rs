@@ -13,8 +13,9 @@ use tile::{Cast, Dense, Original, PANEL};
 
 use crate::aims::TRACE_PROBES;
 use crate::cells::{Cells, RANKS};
-use crate::entries::{Maker, Piece, of_mode};
+use crate::entries::{Maker, Piece, of_mode, variables};
 use crate::ground::{Ground, Stream};
+use crate::trial::Trial;
 
 /// The most stations in a block of the complete panel, and in one of the gaps unless its halo is wide.
 const BLOCKS: [usize; 2] = [224, 256];
@@ -31,6 +32,9 @@ const FOR_A_TARGET: [f64; 2] = [1e-4, 1e-5];
 /// One mode stands for all whose values are within this factor.
 const ALIKE: f64 = 8.0;
 const MOST_SPLITS: usize = 16;
+const MOST_TRIALS: usize = 4;
+/// Gaps that screen each other off so little are worth about this many times as much together as apart.
+const TOGETHER: f64 = 10.0;
 /// A window may have this many variables, and a halo with its block this many gaps.
 const MOST_VARIABLES: usize = 4_000;
 pub const MOST_GAPS: usize = 9_000;
@@ -54,6 +58,12 @@ pub struct Window {
     pub outer: usize,
 }
 
+/// The gaps of a window's halo, and then those of its block.
+pub fn gaps_in(ground: &Ground, window: &Window) -> Vec<u32> {
+    let inner = window.pieces[window.outer..].iter().map(|piece| ground.cells[piece.cell].stations.clone());
+    inner.flat_map(|stations| ground.grid.gaps_of(stations)).map(|gap| gap as u32).collect()
+}
+
 /// Those of the complete panel, for the blocks of a region. They have only earlier stations.
 pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<Vec<Window>, Failure> {
     let blocks = ground.cells.within(region, BLOCKS[0] / if ground.aims.is_checked { 1 } else { 2 });
@@ -65,6 +75,27 @@ pub fn of_complete(ground: &Ground, maker: &mut Maker, region: usize) -> Result<
 
 /// Those for the gaps in a cell. They have stations all round.
 pub fn of_gaps(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Window>, Failure> {
+    if ground.aims.is_checked && largest_outage(ground) > MOST_GAPS {
+        return Err(Failure::Crowded);
+    }
+    let windows = untried(ground, maker, cell)?;
+    let tried = |window: Window| {
+        let search = Search { ground, block: window.block, purpose: Purpose::Gaps };
+        if search.needs_trials(&window) { search.tried_window(maker, MOST_TRIALS) } else { Ok(window) }
+    };
+    windows.into_iter().map(tried).collect()
+}
+
+/// The most gaps in the leaves that have an outage at one time. The last of their blocks would have them all in its halo.
+fn largest_outage(Ground { grid, cells, .. }: &Ground) -> usize {
+    let mut gaps = vec![0; grid.times()];
+    for stations in cells.within(cells.root(), 0).into_iter().map(|leaf| &cells[leaf].stations) {
+        grid.outages(stations.clone()).for_each(|time| gaps[time] += grid.gaps_of(stations.clone()).len());
+    }
+    gaps.into_iter().max().unwrap_or(0)
+}
+
+fn untried(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Window>, Failure> {
     let (cells, whole) = (&*ground.cells, Search { ground, block: cell, purpose: Purpose::Gaps });
     let gaps = whole.gaps(cell);
     let is_large = cells.size(cell) > BLOCKS[1] || gaps > MOST_GAPS / 8 / whole.room().1.min(3);
@@ -73,8 +104,8 @@ pub fn of_gaps(ground: &Ground, maker: &mut Maker, cell: usize) -> Result<Vec<Wi
         Some(halves) if is_large => halves,
         _ => return Ok(vec![whole.window(maker)?]),
     };
-    let mut apart = of_gaps(ground, maker, halves[0])?;
-    apart.extend(of_gaps(ground, maker, halves[1])?);
+    let mut apart = untried(ground, maker, halves[0])?;
+    apart.extend(untried(ground, maker, halves[1])?);
     // Two blocks whose windows are far wider than they are do better to share one.
     let order = |window: &Window| window.pieces.iter().map(|it| it.variables(cells).len()).sum::<usize>();
     if let [first, second] = &apart[..]
@@ -168,15 +199,55 @@ impl Search<'_> {
     }
 
     fn window(&self, maker: &mut Maker) -> Result<Window, Failure> {
-        let (cells, mut outer, mut halo) = (&*self.ground.cells, Vec::new(), Vec::new());
+        self.tried_window(maker, 0)
+    }
+
+    /// After up to so many [`Trial`]s.
+    fn tried_window(&self, maker: &mut Maker, trials: usize) -> Result<Window, Failure> {
+        let (mut outer, mut halo) = (Vec::new(), Vec::new());
+        self.cover(self.ground.cells.root(), &mut outer);
+        let mut window = self.widened(maker, (&mut outer, &mut halo), None)?;
+        for _ in 0..trials {
+            let trial =
+                Trial::new(self.ground, maker, (self.block, &window.pieces), gaps_in(self.ground, &window))?;
+            let before = halo.len();
+            window = self.widened(maker, (&mut outer, &mut halo), Some(&trial))?;
+            if halo.len() == before {
+                break;
+            }
+        }
+        Ok(window)
+    }
+
+    /// Whether the block's own stations may be no guide to what its regression needs.
+    fn needs_trials(&self, window: &Window) -> bool {
+        let has_outage =
+            window.pieces[window.outer..].iter().any(|it| self.outages(it.cell).next().is_some());
+        self.ground.aims.is_a_retry || self.ground.aims.is_checked && has_outage
+    }
+
+    /// The times of those in a cell's leaves.
+    fn outages(&self, cell: usize) -> impl Iterator<Item = usize> {
+        let stations = &self.ground.cells[cell].stations;
+        self.ground.outages.iter().filter(|it| stations.contains(&it[0])).map(|it| it[1])
+    }
+
+    /// Splits the `outer` pieces, and moves some to the `halo`, until they suit the block and any `trial`.
+    fn widened(
+        &self,
+        maker: &mut Maker,
+        (outer, halo): (&mut Vec<Piece>, &mut Vec<Piece>),
+        trial: Option<&Trial>,
+    ) -> Result<Window, Failure> {
+        let cells = &*self.ground.cells;
         let (own, budget) = (leaves(cells, self.block), self.budget());
         let share = if self.is_all_round() { SHARES.excess } else { SHARES.complete };
         let (to_split, to_keep) = (share * budget, WORTH_KEEPING * share * budget);
-        self.cover(cells.root(), &mut outer);
+        outer.iter_mut().flat_map(|it| &mut it.moments).for_each(|moments| *moments = RANKS[self.degree()]);
         for round in 1.. {
-            let sketch = self.sketch(maker, &[&outer[..], &own].concat())?;
+            let sketch = self.sketch(maker, &[&outer[..], halo, &own].concat(), trial)?;
             let may_grow = round < MOST_SPLITS && sketch.worth.len() <= self.room().0;
-            let places = places(cells, &outer);
+            let places = places(cells, outer);
             let beyond =
                 |places: &Range<usize>, rank| sketch.worth[places.clone()][rank..].iter().sum::<f64>();
             let splits = |(piece, places): (&Piece, &Range<usize>)| {
@@ -190,8 +261,8 @@ impl Search<'_> {
                     Some(halves) => halves.map(|cell| Piece { cell, ..piece }).into(),
                     None => leaves(cells, piece.cell),
                 };
-                outer = outer.iter().zip(&places).flat_map(split).collect();
-                self.refuse_crowds(&outer, &[])?;
+                *outer = outer.iter().zip(&places).flat_map(split).collect();
+                self.refuse_crowds(outer, halo)?;
                 continue;
             }
             let kept = |(&piece, places): (&Piece, &Range<usize>)| {
@@ -203,14 +274,15 @@ impl Search<'_> {
             };
             let mut pulled = outer.iter().zip(&places).map(kept).collect_vec();
             if self.is_all_round() {
-                halo = self.take_halo(&mut pulled, SHARES.halo * budget);
+                self.take_halo(&mut pulled, halo, SHARES.halo * budget);
             }
-            outer = pulled.into_iter().map(|it| it.0).filter(|piece| piece.moments != Some(0)).collect();
+            *outer = pulled.into_iter().map(|it| it.0).collect();
             break;
         }
-        halo.extend(own);
-        self.refuse_crowds(&outer, &halo)?;
-        Ok(Window { block: self.block, outer: outer.len(), pieces: [outer, halo].concat() })
+        let outer = outer.iter().copied().filter(|piece| piece.moments != Some(0)).collect_vec();
+        let inner = [&halo[..], &own].concat();
+        self.refuse_crowds(&outer, &inner)?;
+        Ok(Window { block: self.block, outer: outer.len(), pieces: [outer, inner].concat() })
     }
 
     fn refuse_crowds(&self, outer: &[Piece], inner: &[Piece]) -> Result<(), Failure> {
@@ -240,7 +312,7 @@ impl Search<'_> {
         }
     }
 
-    fn sketch(&self, maker: &mut Maker, pieces: &[Piece]) -> Result<Sketch, Failure> {
+    fn sketch(&self, maker: &mut Maker, pieces: &[Piece], trial: Option<&Trial>) -> Result<Sketch, Failure> {
         let correlations = &maker.among(pieces);
         let with_sites = |sites: &Sites| {
             let entries = self.ground.correlations[0].with_sites(pieces, (sites, 0..sites.len()));
@@ -255,13 +327,15 @@ impl Search<'_> {
         let mut sketch = Sketch {
             worth: vec![0.0; order],
             noise: vec![0.0; order],
-            pull: Rows::zeros(order, PANEL * typical.len() * (1 + targets.iter().len())),
+            pull: Rows::zeros(order, PANEL * typical.len() * (1 + targets.iter().len() + trial.iter().len())),
         };
         // The trace of the inverse over the block, in all modes.
         let (mut trace, mut of_block, mut of_targets) = (0.0, Vec::new(), Vec::new());
         // Its diagonal, if rows are left out.
         let mut precisions = vec![0.0; if self.purpose == Purpose::Map(None) { own } else { 0 }];
-        for (value, modes) in typical {
+        let (all, mut of_trial) = (variables(&self.ground.cells, pieces), Vec::new());
+        for (value, alike) in typical {
+            let modes = alike.len() as f64;
             let (mut factor, mut solved, weight) =
                 (of_mode(correlations, order, value), signs.clone(), modes / PANEL as f64);
             factor.cholesky().map_err(|_| Failure::Crowded)?;
@@ -275,6 +349,11 @@ impl Search<'_> {
             }
             solved.solve(factor.whole());
             of_block.push((value, solved, weight));
+            if let Some(mut solved) = trial.map(|it| it.in_modes(alike, &all)) {
+                solved.solve_transposed(factor.whole());
+                solved.solve(factor.whole());
+                of_trial.push((value, solved));
+            }
             // The worst few targets count.
             let weight = modes / (4 * self.ground.grid.times()) as f64;
             of_targets.extend(
@@ -294,12 +373,16 @@ impl Search<'_> {
         let of_block = of_block
             .into_iter()
             .map(|(value, solved, weight)| (value, solved, factors.map(|it| it * weight)));
+        let pull = TOGETHER * 2.0 * (own * self.ground.grid.times()) as f64 / trace;
+        let of_trial = of_trial
+            .into_iter()
+            .map(|(value, solved)| (value, solved, [1.0, pull].map(|it| it / PANEL as f64)));
         let cells = &*self.ground.cells;
         let strides = pieces
             .iter()
             .flat_map(|it| it.variables(cells).map(|_| cells[it.cell].stride as f64))
             .collect_vec();
-        for (nth, (value, solved, [worth, pull])) in of_block.chain(of_targets).enumerate() {
+        for (nth, (value, solved, [worth, pull])) in of_block.chain(of_targets).chain(of_trial).enumerate() {
             for (variable, row) in solved.panels().flatten().enumerate() {
                 sketch.noise[variable] += worth * dot(row, row) * (1.0 - 1.0 / strides[variable]);
                 sketch.worth[variable] +=
@@ -315,23 +398,21 @@ impl Search<'_> {
     }
 
     /// Takes out the earlier leaves whose gaps pull hardest, until the rest are within the `budget`.
-    fn take_halo(&self, pieces: &mut Vec<(Piece, Rows)>, budget: f64) -> Vec<Piece> {
-        let (cells, mut halo) = (&*self.ground.cells, Vec::new());
+    fn take_halo(&self, pieces: &mut Vec<(Piece, Rows)>, halo: &mut Vec<Piece>, budget: f64) {
+        let cells = &*self.ground.cells;
         // Within an outage no row screens one gap from another, so all of it goes into the halo.
-        let outages =
-            |cell: usize| self.ground.outages.iter().filter(move |it| cells[cell].stations.contains(&it[0]));
         let own = self
             .ground
             .grid
             .gaps_of(cells[self.block].stations.clone())
             .counts_by(|it| self.ground.grid.gap(it)[1]);
         let usual = 2 * self.gaps(self.block) / self.ground.grid.times() + PANEL / 2;
-        let times = outages(self.block)
-            .map(|it| it[1])
+        let times = self
+            .outages(self.block)
             .chain(own.into_iter().filter(|it| it.1 > usual).map(|it| it.0))
             .collect_vec();
         let of_gap = |(piece, pull): &(Piece, Rows)| {
-            if self.may_join_halo(piece.cell) && outages(piece.cell).any(|it| times.contains(&it[1])) {
+            if self.may_join_halo(piece.cell) && self.outages(piece.cell).any(|it| times.contains(&it)) {
                 return f64::INFINITY;
             }
             let counts = self.may_join_halo(piece.cell) && self.gaps(piece.cell) > 0;
@@ -354,7 +435,6 @@ impl Search<'_> {
                 pulls.extend(pieces.last().map(of_gap));
             }
         }
-        halo
     }
 }
 
@@ -387,14 +467,14 @@ fn places(cells: &Cells, pieces: &[Piece]) -> Vec<Range<usize>> {
     counts.scan(0, |next, count| Some(std::mem::replace(next, *next + count)..*next)).collect()
 }
 
-/// A few of some rising `values`, each with the number that it stands for.
-fn typical(mut values: &[f64], stations: usize) -> Vec<(f64, f64)> {
-    let mut all = Vec::new();
-    while let Some(&least) = values.first() {
+/// A few of some rising `values`, each with the places of those that it stands for.
+fn typical(values: &[f64], stations: usize) -> Vec<(f64, Range<usize>)> {
+    let (mut all, mut first) = (Vec::new(), 0);
+    while let Some(&least) = values.get(first) {
         let most = ALIKE * least.max(1.0 / stations as f64);
-        let (alike, rest) = values.split_at(values.partition_point(|&it| it <= most));
-        all.push((alike[alike.len() / 2], alike.len() as f64));
-        values = rest;
+        let end = values.partition_point(|&it| it <= most);
+        all.push((values[first.midpoint(end)], first..end));
+        first = end;
     }
     all
 }

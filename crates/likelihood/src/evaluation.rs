@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use check::{Checked, NEAR_ZERO, ORDINARY_SIZE, Parts, Setting, Sums};
 use covariance::Covariance;
-use covariance::simulate::JITTER;
 use geometry::Sites;
 use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
-use method::{Factor, Gang, Ingredients, PanelSize, Predicts};
-use problem::request::{Method, Places, Product, Request};
+use method::{Factor, Gang, Ingredients, Predicts};
+use problem::request::{Places, Product, Request};
 use problem::setup::Setup;
 use problem::{Problem, Targets};
 use queries::map::Mapping;
@@ -36,8 +35,6 @@ pub struct Evaluation {
     /// If predictions are by regressions, and not by sweeps.
     mapping: Option<Arc<Mapping>>,
     trusted: Arc<Trusted>,
-    /// See [`Failed::panel_for_modes`].
-    panel_for_modes: Option<PanelSize>,
 }
 
 impl Evaluation {
@@ -82,10 +79,6 @@ impl Evaluation {
             &job,
             Ingredients { problem, setup: setup.clone(), budget, gang, targets: targets.clone() },
         );
-        let may_go_by_modes = attempt.method == Method::Kalman
-            && attempt.retries.iter().all(|retry| retry.method != Method::Kronecker)
-            && kronecker::is_able(&attempt.request, problem);
-        let panel_for_modes = may_go_by_modes.then(|| PanelSize::of(&problem.panel(&attempt.request.model)));
         let is_last =
             algorithm.runs_in_all_double() && budget == 0.0 && attempt.last_resort(job.sites).is_none();
         let least_for_each_site = match attempt.has_use_without_loglik() {
@@ -95,12 +88,10 @@ impl Evaluation {
         };
         // Means and variances at new sites can be asked for a few at a time, and so in double-double.
         let has_no_other_way = attempt.request.draws.count > 0 || attempt.request.places.are_left_out();
-        // The simulation's jitter passes for a part of the noise. If there is less noise, large weights magnify the rest.
-        let hides_jitter = setup.noise.least >= JITTER * setup.covariance.at_squared_distance(0.0);
         let may_be_rough = is_last
             && attempt.has_use_without_loglik()
             && has_no_other_way
-            && (attempt.request.draws.count == 0 || hides_jitter);
+            && !algorithm.has_more_digits(&job);
         let setting = Setting {
             least_size: least_for_each_site * job.sites as f64,
             may_be_rough,
@@ -134,23 +125,14 @@ impl Evaluation {
         let kriging = targets.clone().filter(|_| algorithm.predicts() == Predicts::BySweeps).map(|targets| {
             Kriging { setup: setup.clone(), order: factor.order().clone(), tiling: factor.tiling(), targets }
         });
-        Ok(Self {
-            attempt,
-            setup,
-            budget,
-            factor,
-            setting,
-            targets,
-            kriging,
-            mapping,
-            trusted,
-            panel_for_modes,
-        })
+        Ok(Self { attempt, setup, budget, factor, setting, targets, kriging, mapping, trusted })
     }
 
     /// The verdict, if it is known without running the graph. It is the same on every node.
     pub fn foregone(&self) -> Option<Verdict> {
-        if !self.attempt.algorithm().runs_in_all_double() && self.budget == 0.0 {
+        if self.attempt.has_forgone_the_filter() {
+            return Some(Verdict::Refused(Refusal::LargePanel));
+        } else if !self.attempt.algorithm().runs_in_all_double() && self.budget == 0.0 {
             return Some(
                 self.failed(self.attempt.spent.clone())
                     .give_way(Reason::Pivot, None)
@@ -421,7 +403,6 @@ impl Evaluation {
             budget: self.budget,
             probes: self.setup.probes,
             order: self.factor.order(),
-            panel_for_modes: self.panel_for_modes,
             forgoes_far_field: self.factor.forgoes_far_field(),
             spent,
         }

@@ -103,6 +103,11 @@ pub trait Algorithm: Sync {
         0.0
     }
 
+    /// Whether it would take more digits after one more [miss](Job::misses).
+    fn has_more_digits(&self, _job: &Job) -> bool {
+        false
+    }
+
     /// What to try when it gives up with this `budget`, having `measured` this if it got as far as its check. Only with a
     /// budget of zero may there be nothing, or a method that does not accept the request.
     fn fallback(&self, budget: f64, measured: Option<&Checked>) -> Option<(Method, Budget)>;

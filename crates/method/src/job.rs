@@ -26,8 +26,12 @@ pub struct Job<'a> {
     pub probes: Probes,
     /// Whether a check of second order may take a second pass.
     pub deflates: bool,
+    /// Whether the cluster cannot afford the method's fallback, so that it should go on at any cost in time.
+    pub insists: bool,
     /// Whether a map's regressions will read its [solutions](super::Factor::add_solutions).
     pub maps: bool,
+    /// How many earlier attempts by this method missed a tolerance, or lost a pivot.
+    pub misses: usize,
     /// The widest relative bound with which an earlier attempt by this method missed the tolerance, or zero.
     pub widest_miss: f64,
     /// What only tests choose.

@@ -52,6 +52,7 @@ impl Algorithm for ByWavelets {
     }
 
     fn cost(&self, job: &Job, &Workload { machine, vectors, denser, difficulty, .. }: &Workload) -> Cost {
+        let difficulty = if job.insists { difficulty::utmost() } else { difficulty };
         forecast::cost(&shape(job), machine, vectors, denser, difficulty, job.request.product)
     }
 
@@ -80,7 +81,7 @@ impl Algorithm for ByWavelets {
         Ingredients { problem, setup, budget, gang, .. }: Ingredients,
     ) -> Arc<dyn Factor> {
         let factor = Multiscale::new(problem, setup, shape(job), budget);
-        Arc::new(factor.shared_out(gang.shares).deflating(job.deflates).with_product(problem, job))
+        Arc::new(factor.shared_out(gang.shares).with_remedies(job).with_product(problem, job))
     }
 
     fn most_tightening(&self, sites: usize, _: f64) -> f64 {

@@ -37,6 +37,8 @@ pub(super) struct Context {
     pub budget: f64,
     /// How many such budgets they may leave before the method gives up.
     pub hopeless: f64,
+    /// See [`method::Job::insists`].
+    pub insists: bool,
     /// The error that this stands for. All matrices of one covariance must be given the same, to expand alike.
     pub allowed: f64,
     pub matrix: Matrix,
@@ -59,7 +61,7 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64) -> Self {
+    pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64, insists: bool) -> Self {
         let Aims { expansions: allowed, far_field } = setup.aims_with(shape.n, budget);
         let for_derivatives = DERIVATIVE_SLACK * allowed.min(far_field);
         let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {
@@ -78,6 +80,7 @@ impl Context {
         let (exact_matrix, has_given_up) = Default::default();
         Self {
             hopeless: hopeless(&basis.order.sites),
+            insists,
             setup,
             basis,
             shape,

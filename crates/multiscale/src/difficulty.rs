@@ -4,8 +4,9 @@ use method::{Difficulty, Extent};
 use tile::{Precision, QUAD};
 
 use super::context::Context;
+use super::hopeless::not_worth_starting;
 use super::matrix::Maker;
-use super::regress::{Regressor, Workspace};
+use super::regress::{MOST_PREDICTORS, Regressor, Workspace};
 
 /// Blocks tried at the finest level. Each level above has a quarter as many, and they take far longer.
 const BLOCKS: usize = 48;
@@ -22,7 +23,7 @@ pub(super) const POWER: f64 = 2.5;
 
 /// From a few blocks of each level. Nothing if the method is likely to give way.
 pub(super) fn measure(
-    Context { setup, basis, shape, matrix, budget: whole_budget, hopeless, .. }: &Context,
+    Context { setup, basis, shape, matrix, budget: whole_budget, .. }: &Context,
 ) -> Option<Difficulty> {
     let budget = whole_budget / shape.blocks() as f64;
     let (is_in_space, probes) = (basis.order.sites.parts_used() > 2, Some(setup.probes.count));
@@ -47,18 +48,24 @@ pub(super) fn measure(
         }
         difficulty.sizes[level..].fill((cost / tried as f64).powf(POWER.recip()));
     }
-    (unexplained < hopeless * whole_budget).then_some(difficulty)
+    (unexplained < not_worth_starting(&basis.order.sites) * whole_budget).then_some(difficulty)
+}
+
+/// That of an attempt that [insists](method::Job::insists), if its blocks take most of the predictors that they may.
+pub(super) fn utmost() -> Difficulty {
+    let size = 0.75 * (MOST_PREDICTORS[1] * QUAD) as f64 / USUAL_ORDER;
+    Difficulty { sizes: [size; _], is_in_space: true, is_cloud: true, probes: None }
 }
 
 /// Whether most of a few blocks of the finest level stay far over their budget with all the predictors that they may
 /// have, as in a solid cloud of sites.
-pub(super) fn most_blocks_fail(Context { shape, matrix, budget, hopeless, .. }: &Context) -> bool {
+pub(super) fn most_blocks_fail(Context { basis, shape, matrix, budget, .. }: &Context) -> bool {
     let (budget, mut workspace) = (budget / shape.blocks() as f64, Workspace::default());
-    let mut votes = [0; 2];
+    let (mut votes, most) = ([0; 2], not_worth_starting(&basis.order.sites) * budget);
     for block in (0..VOTERS).map(|nth| (2 * nth + 1) * shape.blocks_in(0) / (2 * VOTERS)) {
         let view = Maker { matrix, readers: None }.view(0);
         let regression = Regressor::new(&view, &mut workspace, &mut Precision::F32).regress(block, budget);
-        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= Some(hopeless * budget)))] += 1;
+        votes[usize::from(regression.is_ok_and(|it| it.unexplained <= Some(most)))] += 1;
         if votes.contains(&VOTERS.div_ceil(2)) {
             break;
         }

@@ -75,6 +75,8 @@ struct Multiscale {
     far_field: Option<FarField>,
     /// Whether a check that misses may be followed by a second pass.
     deflates: bool,
+    /// See [`Job::insists`].
+    insists: bool,
 }
 
 impl Multiscale {
@@ -86,6 +88,7 @@ impl Multiscale {
             budget,
             far_field: None,
             deflates: false,
+            insists: false,
         }
     }
 
@@ -103,9 +106,9 @@ impl Multiscale {
         Self { budget: if far_field.is_some() { aim.squared_norm } else { self.budget }, far_field, ..self }
     }
 
-    /// With a second pass for a check that misses, or without.
-    pub fn deflating(self, deflates: bool) -> Self {
-        Self { deflates, ..self }
+    /// With the second pass and the predictors that a job allows.
+    pub fn with_remedies(self, &Job { deflates, insists, .. }: &Job) -> Self {
+        Self { deflates, insists, ..self }
     }
 
     /// The same factor with the vectors of the second pass, if there may be one.
@@ -138,7 +141,7 @@ impl Multiscale {
     }
 
     fn context(&self) -> Context {
-        Context::new(self.setup.clone(), self.basis.clone(), self.shape, self.budget)
+        Context::new(self.setup.clone(), self.basis.clone(), self.shape, self.budget, self.insists)
     }
 }
 

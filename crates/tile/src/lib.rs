@@ -73,7 +73,7 @@ pub use low_rank::{Factors, Leading, Profile};
 pub use original::{Original, Widening};
 pub use precision::Precision;
 pub use scalar::{CompensatedSum, dot};
-pub use sealed::{Intact, Sealed, checksum_of};
+pub use sealed::{Intact, Sealed, checksum_of, made_twice};
 pub use singles::Singles;
 pub use twofold::{Twofold, TwofoldColumn};
 pub use wire::WireError;

@@ -89,6 +89,18 @@ pub fn checksum_of(value: &impl Serialize) -> u64 {
     postcard::serialize_with_flavor(value, hashing).expect("it is plain data")
 }
 
+/// Makes something until two in a row have the same bits, or one try fails. No seal covers a number while it is being made.
+pub fn made_twice<T: Serialize, E>(mut make: impl FnMut() -> Result<T, E>) -> Result<T, E> {
+    let mut before = checksum_of(&make()?);
+    loop {
+        let made = make()?;
+        let now = checksum_of(&made);
+        if std::mem::replace(&mut before, now) == now {
+            return Ok(made);
+        }
+    }
+}
+
 /// Hashes bytes a run at a time, each with the hash of the earlier ones as its seed.
 struct Hashing {
     hash: u64,

@@ -11,11 +11,13 @@ table = drawn(rng.random((4000, 2)), POINT, rng)
 among = np.vstack([table[["x", "y"]][:5], rng.random((50, 2))])
 
 
-def predicted(memory):
+def predicted(memory, sites=among):
     with one_node(memory) as cluster:
-        return evaluate(cluster, table, POINT, predict={"x": among[:, 0].tolist(), "y": among[:, 1].tolist()})
+        return evaluate(cluster, table, POINT, predict={"x": sites[:, 0].tolist(), "y": sites[:, 1].tolist()})
 
 
+outside = predicted("384MiB", among + 2)
+assert outside["state"] == "saved" and not outside["report"]["retries"], outside
 small, large = predicted("384MiB"), predicted("2GiB")
 assert large["state"] == "saved" and "warnings" not in large["prediction"], large
 if small["state"] == "saved":

@@ -1,6 +1,6 @@
 """A panel of 2,400 stations is refused as `inaccurate` if those of one region all miss four of its ten times.
 
-A right program answers it.
+A right program answers it, by the method for many stations: a larger panel would be beyond the filter.
 """
 
 from _large_panels import panel
@@ -19,4 +19,4 @@ with one_node("2GiB") as cluster:
     assert evaluated()["state"] == "saved"
     answer = evaluated(lambda x, hour: (x < 0.3) & (hour >= 3) & (hour < 7))
 
-verdict(answer["state"] != "saved", outcome(answer))
+verdict(answer.get("report", {}).get("method") != "kronecker", outcome(answer))

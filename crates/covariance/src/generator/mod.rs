@@ -451,7 +451,8 @@ impl Covariance {
     #[inline(always)]
     fn octave(&self, exponent: usize) -> Option<&Octave> {
         let exponent = exponent % OCTAVES;
-        Some(self.octaves[exponent].get_or_init(|| self.tabulate(exponent).map(Sealed::from)).as_ref()?)
+        let make = || tile::made_twice(|| self.tabulate(exponent).map(Sealed::from).ok_or(())).ok();
+        Some(self.octaves[exponent].get_or_init(make).as_ref()?)
     }
 
     /// The octave of squared distances whose biased exponent is `exponent`.

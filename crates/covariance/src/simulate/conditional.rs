@@ -8,9 +8,12 @@ use super::blocks::Blocks;
 use crate::{Covariance, Model};
 
 /// The share of the variance that is added to the diagonal, so that smooth fields factor.
-pub const JITTER: f64 = 1e-12;
-/// More neighbours would only average out the jitter, where a site has less than this share of the variance left.
-const NEGLIGIBLE: f64 = 1e3 * JITTER;
+pub(super) const JITTER: f64 = 1e-12;
+/// That passes for a part of the noise. If there is less noise, large kriging weights magnify the rest, so it is cut down to
+/// this. What then remains is about what rounding does to the variance itself.
+const LEAST_JITTER: f64 = 1e-14;
+/// More neighbours would only average out the jitter, where a site has less than this many times that left.
+const NEGLIGIBLE: f64 = 1e3;
 /// Beside its landmarks, a block starts with this many neighbours. They are doubled until the further half matters little:
 const FEWEST_NEIGHBOURS: usize = 192;
 /// until it explains no more than this share of what is left of any member's variance,
@@ -29,6 +32,11 @@ const MOST_UNSETTLED: f64 = 0.25;
 const BESIDE_NEAREST: usize = 400;
 /// This much room is wanted for each block of a batch. Its weights take up to a quarter of that.
 const BYTES_A_BLOCK: usize = 20 << 20;
+
+/// The jitter for a field of this `variance`, if it is measured with these `noises`.
+pub(super) fn jitter(noises: impl Iterator<Item = f64>, variance: f64) -> f64 {
+    noises.map(|noise| noise / variance).fold(JITTER, f64::min).max(LEAST_JITTER)
+}
 
 /// The scratch memory of a simulation, which decides how many blocks are prepared at once. It changes no draw.
 #[derive(Clone, Copy)]
@@ -71,9 +79,14 @@ pub(super) struct Conditional {
 
 impl<'a> Field<'a> {
     /// Of a model with no extension. No variance that is below `least_variance`, in its units, will be asked about.
-    pub fn new(blocks: &'a Blocks, sites: &'a Sites, model: Model, least_variance: f64) -> Self {
-        let covariance = Covariance::new(&model.with("variance", 1.0).with("nugget", JITTER));
-        let least_variance = (least_variance / model.variance()).max(NEGLIGIBLE);
+    pub fn new(
+        blocks: &'a Blocks,
+        sites: &'a Sites,
+        model: Model,
+        [least_variance, jitter]: [f64; 2],
+    ) -> Self {
+        let covariance = Covariance::new(&model.with("variance", 1.0).with("nugget", jitter));
+        let least_variance = (least_variance / model.variance()).max(NEGLIGIBLE * jitter);
         Self { blocks, sites, covariance, least_variance }
     }
 
@@ -143,7 +156,10 @@ impl<'a> Field<'a> {
 
     /// The Cholesky factor of their covariance matrix. More jitter is added if rounding demands it.
     fn factor(&self, sites: &Sites) -> Dense {
-        let (count, more) = (sites.len(), std::iter::successors(Some(JITTER), |jitter| Some(4.0 * jitter)));
+        let (count, more) = (
+            sites.len(),
+            std::iter::successors(Some(self.covariance.model().nugget()), |jitter| Some(4.0 * jitter)),
+        );
         let attempt = |jitter: f64| {
             let mut matrix = Dense::from_panels(count, count, |p, panel| {
                 let (lower, upper) = panel.split_at_mut(count.min((p + 1) * PANEL));
@@ -216,7 +232,7 @@ mod tests {
         let points = (0..80_000).map(|_| random.random::<[f64; 4]>().map(Into::into));
         let sites = Sites::from_placed(points, Default::default());
         let blocks = Blocks::new(&sites);
-        let field = Field::new(&blocks, &sites, Model::matern(1.0, 0.04, 10.0, 0.0), 0.0);
+        let field = Field::new(&blocks, &sites, Model::matern(1.0, 0.04, 10.0, 0.0), [0.0, JITTER]);
         let level = blocks.levels.iter().rposition(|level| level.len() > 100).unwrap();
         let members = &blocks.levels[level][blocks.levels[level].len() / 2];
         let with = |nearest| field.conditional(level, members, nearest, MOST_NEIGHBOURS);

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 
 use super::blocks::Blocks;
-use super::conditional::{Field, JITTER, Room, TooSmooth};
+use super::conditional::{Field, JITTER, Room, TooSmooth, jitter};
 use crate::Model;
 
 /// So many draws of a block are made at once, which bounds the memory that they take in double.
@@ -30,8 +30,11 @@ pub fn joint_draws(
     let at_sites = &mut draws[..(data.len() + new.len()) * count];
     // Even if they were all at one place, the measurements would leave this much doubt.
     let least_variance = (0..data.len()).map(|site| noise(site).recip()).sum::<f64>().recip();
-    fields(&[data, new], (model, least_variance), room, &mut streams, at_sites)?;
-    let measured = (0..data.len()).map(|site| deviation(noise(site), model)).zip(at_sites.chunks_mut(count));
+    let jitter = jitter((0..data.len()).map(&noise), model.sill());
+    fields(&[data, new], (model, [least_variance, jitter]), room, &mut streams, at_sites)?;
+    let measured = (0..data.len())
+        .map(|site| deviation(noise(site), jitter * model.sill()))
+        .zip(at_sites.chunks_mut(count));
     for (deviation, row) in measured {
         row.iter_mut()
             .zip(&mut streams)
@@ -62,7 +65,7 @@ pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Result<
     let (sill, least_variance) = (model.sill(), model.nugget() / sites.len() as f64);
     fields(
         &[sites],
-        (&model.scaled(sill.recip()), least_variance / sill),
+        (&model.scaled(sill.recip()), [least_variance / sill, JITTER]),
         Room::AMPLE,
         &mut streams,
         &mut field,
@@ -70,14 +73,14 @@ pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Result<
     let mut measure = |site: usize, draw: usize| {
         let noise = model.nugget() + sites.noise().map_or(0.0, |known| known[site]);
         sill.sqrt() * f64::from(field[site * count + draw])
-            + deviation(noise, &model) * streams[draw].normal()
+            + deviation(noise, JITTER * sill) * streams[draw].normal()
     };
     Ok((0..count).map(|draw| (0..sites.len()).map(|site| measure(site, draw)).collect()).collect())
 }
 
-/// What a site's field is still to get, if its measurement has an error of this `variance`.
-fn deviation(variance: f64, model: &Model) -> f64 {
-    (variance - JITTER * model.sill()).max(0.0).sqrt()
+/// What a site's field is still to get beside its `jitter`, if its measurement has an error of this `variance`.
+fn deviation(variance: f64, jitter: f64) -> f64 {
+    (variance - jitter).max(0.0).sqrt()
 }
 
 /// Writes a row of the sum of the model's fields for each site of the `lists` in turn.
@@ -85,7 +88,7 @@ fn deviation(variance: f64, model: &Model) -> f64 {
 /// The fields are drawn one by one and without noise, since a rough part keeps near neighbours from screening off far ones.
 pub(super) fn fields(
     lists: &[&Sites],
-    (model, least_variance): (&Model, f64),
+    (model, [least_variance, jitter]): (&Model, [f64; 2]),
     room: Room,
     streams: &mut [Stream],
     draws: &mut [f32],
@@ -93,7 +96,7 @@ pub(super) fn fields(
     let (places, copies) = Places::of(lists);
     let blocks = Blocks::new(&places.sites);
     for (nth, model) in model.fields().enumerate() {
-        let field = Field::new(&blocks, &places.sites, model, least_variance);
+        let field = Field::new(&blocks, &places.sites, model, [least_variance, jitter]);
         let mut further = vec![0.0; if nth > 0 { draws.len() } else { 0 }];
         let own = if nth > 0 { &mut further[..] } else { &mut *draws };
         places.draw(&field, room, model.variance().sqrt(), streams, own)?;

@@ -17,7 +17,7 @@ mod tree;
 
 use std::io::{self, BufWriter, Write};
 
-pub use conditional::{JITTER, Room, TooSmooth};
+pub use conditional::{Room, TooSmooth};
 use geometry::{DataError, MAX_ROWS, MarkedSites, Sites, TIME};
 use joint::add_effects;
 pub use joint::{draws_at, joint_draws, spare_normals};

@@ -9,7 +9,7 @@ use std::ops::Range;
 use geometry::{DataError, MarkedSites, Moment, Numbering, Panel, Sites};
 use tile::{Strided, add_matrix_product};
 
-use super::conditional::{JITTER, Room, TooSmooth};
+use super::conditional::{Room, TooSmooth, jitter};
 use super::joint::{Stream, fields, spare_normals};
 use crate::{Covariance, Model, Pattern, SmallFactor, Term};
 
@@ -240,11 +240,13 @@ impl Shocks {
         let least =
             of.noise.iter().map(|noise| noise.recip()).sum::<f64>().recip() / of.model.total_variance();
         let sites = Vec::from_iter(both().map(|it| it.sites));
-        fields(&sites, (&model, least.min(1e-4)), room, &mut streams, &mut prepared)?;
+        let measured = of.noise.iter().copied().filter(|_| of.data.is_some());
+        let jitter = jitter(measured, of.model.total_variance());
+        fields(&sites, (&model, [least.min(1e-4), jitter]), room, &mut streams, &mut prepared)?;
         let root = |Located { sites, .. }| {
-            let (count, jittered) = (sites.len(), Covariance::new(&model.with("nugget", 10.0 * JITTER)));
+            let (count, jittered) = (sites.len(), Covariance::new(&model.with("nugget", 10.0 * jitter)));
             let entries = jittered.tile(sites, 0..count, 0..count);
-            let factor = SmallFactor::floored(count, count, 10.0 * JITTER, |r, c| entries.get(r, c));
+            let factor = SmallFactor::floored(count, count, 10.0 * jitter, |r, c| entries.get(r, c));
             (0..count * count)
                 .map(|at| factor.row(at / count).get(at % count).copied().unwrap_or(0.0))
                 .collect()

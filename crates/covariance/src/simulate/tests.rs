@@ -79,7 +79,7 @@ fn ratios(points: &[[f64; 4]], used: usize, model: Model) -> Vec<f64> {
     let mut implied = Vec::from_iter((0..width).map(|r| (model.nugget() - JITTER) * squares(&weights, r)));
     let blocks = Blocks::new(&sites);
     let conditionals = Vec::from_iter(
-        Field::new(&blocks, &sites, model, model.nugget() / points.len() as f64)
+        Field::new(&blocks, &sites, model, [model.nugget() / points.len() as f64, JITTER])
             .conditionals(super::Room::AMPLE)
             .map(Result::unwrap),
     );

@@ -69,20 +69,18 @@ impl Dataset {
 
     /// About one row in this many of such a file, evenly spread. The same rows are taken of any other column.
     pub fn sample(source: Arc<dyn Source>, thinning: u64) -> Result<Self, DataError> {
-        let (mut points, mut values) = (Vec::new(), Vec::new());
-        let axes = each_row(&*source, thinning, |point, value| {
-            points.push(point);
-            values.push(value);
-        })?;
-        Ok(Self {
-            sites: sites(axes[0].0 == "lon", points),
-            values: values.into(),
-            axes,
-            source,
-            thinning,
-            placement: None,
-            chosen_from: None,
-        })
+        let axes = measurements_among(&header(&*source)?)?.0;
+        let read = || {
+            let (mut points, mut values) = (Vec::new(), Vec::new());
+            each_row(&*source, thinning, |point, value| {
+                points.push(point);
+                values.push(value);
+            })?;
+            Ok::<_, DataError>((sites(axes[0].0 == "lon", points), Sealed::from(values)))
+        };
+        // No answer rests on a sample.
+        let (sites, values) = if thinning > 1 { read() } else { tile::made_twice(read) }?;
+        Ok(Self { sites, values, axes, source, thinning, placement: None, chosen_from: None })
     }
 
     /// Gives `visit` the value of every row of its file in turn, even if it is only a [sample](Self::sample) of those.

@@ -56,13 +56,17 @@ pub(crate) fn read(
     names: &[String],
     domain: Domain,
 ) -> Result<Vec<Vec<f64>>, DataError> {
-    let (header, mut columns) = (header(source)?, vec![Vec::new(); names.len()]);
+    let header = header(source)?;
     let wanted =
         names.iter().map(|name| Ok((find(&header, name)?, domain))).collect::<Result<Vec<_>, _>>()?;
-    if !wanted.is_empty() {
+    if wanted.is_empty() {
+        return Ok(Vec::new());
+    }
+    tile::made_twice(|| {
+        let mut columns = vec![Vec::new(); names.len()];
         let push =
             |cells: &[f64]| columns.iter_mut().zip(cells).for_each(|(column, &cell)| column.push(cell));
         typed::each_row(source, thinning, &wanted, push)?;
-    }
-    Ok(columns)
+        Ok(columns)
+    })
 }

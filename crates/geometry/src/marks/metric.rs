@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
-use super::separation::separation;
+use super::separation::{largest, relative_separation, separation};
 use super::{MarkedSites, Marks};
 use crate::sites::Stack;
 use crate::sites::sphere::sin_cos;
@@ -49,6 +49,8 @@ pub(super) struct Extent {
     largest: [f64; 2],
     /// No two different sites are nearer, and no two different times.
     separation: [f64; 2],
+    /// Nor are two sites nearer than this share of the further one's distance from the origin. Zero if that is not known.
+    relative_separation: f64,
     /// Only if the rows are not at hand: their [smallest coordinate](Sites::smallest_coordinate).
     smallest: Option<f64>,
 }
@@ -56,19 +58,30 @@ pub(super) struct Extent {
 impl Extent {
     /// Of several sets of rows together.
     pub fn of(sites: &[&Sites], times: &[Option<&[f64]>]) -> Self {
-        let points = sites.iter().flat_map(|sites| (0..sites.len()).map(|site| sites.precise_point(site)));
+        let points = || sites.iter().flat_map(|sites| (0..sites.len()).map(|site| sites.precise_point(site)));
         let times = times.iter().flatten().copied().flatten().map(|&time| [Twofold::from(time)]);
-        let (points, times): (Vec<_>, Vec<_>) = (points.collect(), times.collect());
+        let times = Vec::from_iter(times);
+        let (size, apart) = (largest(points()), separation(points().collect()));
         Self {
-            largest: [largest(points.iter().copied()), largest(times.iter().copied())],
-            separation: [separation(points), separation(times)],
+            largest: [size, largest(times.iter().copied())],
+            separation: [apart, separation(times)],
+            relative_separation: if apart < f64::EPSILON * size {
+                relative_separation(points().collect())
+            } else {
+                0.0
+            },
             smallest: None,
         }
     }
 
     /// Of rows without times that are not at hand.
     pub fn of_unseen(largest: f64, smallest: f64, separation: f64) -> Self {
-        Self { largest: [largest, 0.0], separation: [separation, f64::INFINITY], smallest: Some(smallest) }
+        Self {
+            largest: [largest, 0.0],
+            separation: [separation, f64::INFINITY],
+            relative_separation: 0.0,
+            smallest: Some(smallest),
+        }
     }
 
     /// Of such rows together with `new` sites. Nothing if the rows are at hand.
@@ -98,10 +111,6 @@ impl Extent {
         let in_time = metric.speed.map(|_| self.separation[1] * metric.distance_per_time().hi);
         self.separation[0].min(in_time.unwrap_or(f64::INFINITY))
     }
-}
-
-pub(super) fn largest<const N: usize>(points: impl Iterator<Item = [Twofold; N]>) -> f64 {
-    points.map(|point| point.iter().map(|it| it.hi * it.hi).sum()).fold(0.0, f64::max).sqrt()
 }
 
 impl Metric {
@@ -156,6 +165,10 @@ impl MarkedSites {
                 * step
                 * f64::from(!is_level);
         }
+        // A turn and a stretch alone move each site in proportion to its own distance from the origin.
+        let is_in_proportion = self.times.is_none() && stack.is_none();
+        let least =
+            least.max(f64::from(is_in_proportion) * extent.relative_separation * size * metric.ratio());
         // Each of two points is moved so along each of four axes.
         let blur = Blur { error: 4.0 * moved, least };
         let is_from_surface = self.sites.are_on_surfaces() && self.times.is_none();

@@ -13,6 +13,24 @@ pub(super) fn separation<const N: usize>(mut points: Vec<[Twofold; N]>) -> f64 {
     among(&mut points, 0, wide)
 }
 
+/// The furthest that any is from the origin.
+pub(super) fn largest<const N: usize>(points: impl Iterator<Item = [Twofold; N]>) -> f64 {
+    points.map(|point| point.iter().map(|it| it.hi * it.hi).sum()).fold(0.0, f64::max).sqrt()
+}
+
+/// A lower bound on the distance between two different points, over that of the further one from the origin.
+pub(super) fn relative_separation<const N: usize>(mut points: Vec<[Twofold; N]>) -> f64 {
+    // The points are taken in shells that overlap. A pair that shares none is half as far apart as it is far out.
+    const INNER: f64 = 1e-3;
+    let (length, mut least) = (|point: &[Twofold; N]| largest([*point].into_iter()), 0.5_f64);
+    while let size @ f64::MIN_POSITIVE..=f64::MAX = largest(points.iter().copied()) {
+        let shell = points.iter().copied().filter(|point| 2.0 * length(point) > INNER * size);
+        least = least.min(separation(shell.collect()) / size);
+        points.retain(|point| length(point) <= INNER * size);
+    }
+    least
+}
+
 /// Cuts the points at every gap along one axis that is `wide`, and then each run along the next axes. Two points that
 /// are never parted differ along some axis by at least the least gap of their run.
 fn among<const N: usize>(points: &mut [[Twofold; N]], axis: usize, wide: f64) -> f64 {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::metric::{Extent, largest};
-use super::separation::separation;
+use super::metric::Extent;
+use super::separation::{largest, separation};
 use super::{Directions, Labels, MarkedSites, Marks};
 use crate::{Paged, Sites};
 

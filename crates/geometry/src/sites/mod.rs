@@ -63,7 +63,7 @@ pub struct Sites {
 pub struct Blur {
     /// No distance is off by more.
     pub error: f64,
-    /// No two different sites should be nearer.
+    /// No two different sites should be nearer, unless the error of their distance is smaller in proportion.
     pub least: f64,
 }
 

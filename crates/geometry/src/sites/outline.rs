@@ -12,6 +12,8 @@ use crate::hashing::hash;
 const SAMPLED: usize = 128;
 /// The bulk reaches beyond the first and the last decile by this share of their distance. Even sites need an eighth.
 const BEYOND_DECILES: f64 = 0.3;
+/// A side of the bulk that is up to this many times the thinnest is not much thicker.
+const AS_THICK: f64 = 10.0;
 
 /// The box round some points, and a sample of them. It does not depend on their order, or on how they were shared out.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,12 +50,14 @@ impl Outline {
         })
     }
 
-    /// That of the bulk along its thinnest axis, if the points lie in space and some are far outside it.
+    /// That of the bulk, if the points lie in space and some are far outside it. It is closed along the bulk's thinnest axis,
+    /// and along any that is not much thicker, as in a solid.
     pub fn slab(&self) -> Option<Slab> {
         let (bulk, sides) = (self.sides_of_bulk(), self.bounds.sides());
-        let axis = bulk.into_iter().position_min_by(f64::total_cmp)?;
-        (!sides.contains(&0.0) && sides[axis] > 2.0 * bulk[axis])
-            .then(|| Slab { axis, ends: self.bulk_along(axis) })
+        let thinnest = bulk.into_iter().fold(f64::INFINITY, f64::min);
+        let is_closed = |axis: usize| sides[axis] > 2.0 * bulk[axis] && bulk[axis] <= AS_THICK * thinnest;
+        let ends = std::array::from_fn(|axis| is_closed(axis).then(|| self.bulk_along(axis)));
+        (!sides.contains(&0.0) && ends != [None; 3]).then_some(Slab { ends })
     }
 
     /// The ends of an interval that has nearly all the points, and that a few remote ones do not move.
@@ -66,11 +70,10 @@ impl Outline {
     }
 }
 
-/// The space between two planes across one axis.
+/// The space between two planes across each of some axes.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Slab {
-    axis: usize,
-    ends: [f64; 2],
+    ends: [Option<[f64; 2]>; 3],
 }
 
 impl Slab {
@@ -83,9 +86,10 @@ impl Slab {
         Bounds::of(bounds.corners().into_iter().map(|corner| self.nearest(corner)))
     }
 
-    fn nearest(&self, mut point: [f64; 3]) -> [f64; 3] {
-        point[self.axis] = point[self.axis].max(self.ends[0]).min(self.ends[1]);
-        point
+    fn nearest(&self, point: [f64; 3]) -> [f64; 3] {
+        std::array::from_fn(|axis| {
+            self.ends[axis].map_or(point[axis], |[low, high]| point[axis].max(low).min(high))
+        })
     }
 }
 
@@ -104,6 +108,18 @@ mod tests {
         assert_eq!(even.sides_of_bulk(), even.bounds.sides());
         let mistyped = even.joined(Outline::of([[0.5, 0.5, 400.0]].into_iter()));
         assert!(mistyped.bounds.sides()[2] == 400.0 && mistyped.sides_of_bulk()[2] < 0.016);
+    }
+
+    #[test]
+    fn a_solids_slab_takes_in_remote_sites_along_every_axis_and_a_layers_only_across_it() {
+        let remote = [[5.0, 0.5, 0.0], [0.5, -6.0, 0.0], [0.5, 0.5, 400.0]];
+        let sides = |thicker: f64| {
+            let bulk = (0..5_000).map(in_a_layer).map(|[x, y, z]| [x, y, thicker * z]);
+            let outline = Outline::of(bulk.chain(remote));
+            outline.slab().expect("some are remote").flattened(outline.bounds).sides()
+        };
+        assert_eq!(sides(100.0).map(|side| side < 1.5), [true; 3]);
+        assert_eq!(sides(1.0).map(|side| side < 1.5), [false, false, true]);
     }
 
     #[test]

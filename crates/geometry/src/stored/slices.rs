@@ -163,7 +163,7 @@ impl Record for Slice {
     fn make(&self, store: &Arc<Store>) -> (Self::Summary, Vec<Rows>) {
         let mut outcome = Err(DataError::NoRows);
         let mut read = |source: &dyn Source| {
-            outcome = self.read(source, &store.recipe);
+            outcome = tile::made_twice(|| self.read(source, &store.recipe));
             outcome.is_ok()
         };
         store.gang.read_part(self.part, &mut read).unwrap_or_else(|it| it.raise());

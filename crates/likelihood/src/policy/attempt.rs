@@ -82,12 +82,13 @@ pub struct Attempt {
     pub(crate) overrides: Overrides,
 }
 
-/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance.
+/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance. Likewise a
+/// large panel whose windows have failed goes to the filter, and a solid to the whole factor. The cluster may be too small for each.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Digits {
     /// That has not happened.
     AsNeeded,
-    /// It has, and the attempt that passed was like this.
+    /// It has, and the attempt before was like this.
     More { method: Method, budget: Budget, nth: u32, memory_factor: f64 },
     /// The cluster could not afford them.
     Forgone,
@@ -280,10 +281,10 @@ impl Attempt {
         self.algorithm().predicts() == Predicts::WithEveryQuery
     }
 
-    /// What is left to try on so many `sites`, if it fails with a budget of zero. A map has nothing.
+    /// What is left to try on so many `sites`, if it fails with a budget of zero. A large map has nothing.
     pub(crate) fn last_resort(&self, sites: usize) -> Option<(Method, Budget)> {
         let fallback = self.algorithm().fallback(0.0, None);
-        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites) && !self.maps())
+        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites))
     }
 
     /// Gives a small problem the levels of a large one, for the simulator.
@@ -406,6 +407,10 @@ impl Attempt {
             Reason::Inaccurate { bound } if retry.method == self.method => bound,
             _ => 0.0,
         };
+        let is_miss = |retry: &&Retry| {
+            retry.method == self.method
+                && matches!(retry.reason, Reason::Inaccurate { .. } | Reason::Pivot | Reason::Unpredictable)
+        };
         Job {
             request: &self.request,
             sites,
@@ -414,10 +419,17 @@ impl Attempt {
             budget: self.budget,
             probes: self.probes(),
             deflates: self.deflates,
+            insists: self.insists(),
             maps: self.maps(),
+            misses: self.retries.iter().filter(is_miss).count(),
             widest_miss: self.retries.iter().map(miss).fold(0.0, f64::max),
             overrides: self.overrides,
         }
+    }
+
+    /// See [`Job::insists`].
+    pub(crate) fn insists(&self) -> bool {
+        self.digits == Digits::Forgone && self.has_hierarchy()
     }
 
     pub(crate) fn algorithm(&self) -> &'static dyn Algorithm {

@@ -204,6 +204,7 @@ impl Attempt {
         rows >= Experience::FEWEST_SITES
             && self.request.targets(sites) == 0
             && !self.algorithm().takes_panels()
+            && !self.insists()
     }
 
     /// What it was told to aim at, if anything.

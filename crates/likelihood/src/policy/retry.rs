@@ -4,7 +4,7 @@
 
 use check::{Checked, NEAR_ZERO, Probes, ProductRounding, TOLERANCE};
 use graph::{Failure, Tally};
-use method::{Budget, Extent, PanelSize};
+use method::{Budget, Extent, Job};
 use problem::Ordered;
 use problem::request::{Method, Places, Product};
 use queries::Gradient;
@@ -33,6 +33,8 @@ const BEYOND_REACH: f64 = 4.0;
 /// An error whose effective rank is below this is put down to a few blocks, and the budget is divided by the next number.
 const FEW_DIRECTIONS: f64 = 8.0;
 const FOR_BAD_BLOCKS: f64 = 16.0;
+/// The budget of a large panel whose first attempt had no bound. Any that is below 1 has every halo tested.
+const FOR_WIDER_HALOS: f64 = 0.5;
 /// What the most probes are then hoped to gain on a second pass, for each doubling: both its margin and its rank fall.
 const GAIN_OF_DOUBLING: f64 = 3.0;
 /// With fewer sites than these, the whole factor is quicker than one attempt with the most probes, and than two.
@@ -65,9 +67,6 @@ pub(crate) struct Failed<'a> {
     pub probes: Probes,
     /// The order in which it took the sites.
     pub order: &'a Ordered,
-    /// Its rows as they were counted, if it was by the filter, and the method for many stations can take the request and has
-    /// not been tried. The attempt itself may have only a guess.
-    pub panel_for_modes: Option<PanelSize>,
     /// See [`method::Factor::forgoes_far_field`].
     pub forgoes_far_field: bool,
     /// What it and all before it cost.
@@ -102,6 +101,9 @@ impl Failed<'_> {
                 self.last_resort(Reason::Pivot, Refusal::NotPositiveDefinite { row })
             }
             Failure::Pivot { .. } => self.give_way(Reason::Pivot, None),
+            Failure::Unpredictable if self.has_more_digits() => {
+                Verdict::Again(self.next(Reason::Unpredictable))
+            }
             Failure::Unpredictable => Verdict::Refused(Refusal::Unpredictable),
             Failure::TooSmooth => Verdict::Refused(Refusal::TooSmooth),
             Failure::Crowded => self.give_way(Reason::Crowded, None),
@@ -123,6 +125,9 @@ impl Failed<'_> {
                 ..self.next(reason)
             });
         }
+        if self.attempt.method == Method::Kronecker && self.budget == 1.0 && checked.error().is_infinite() {
+            return Verdict::Again(Attempt { budget: Budget::Given(FOR_WIDER_HALOS), ..self.next(reason) });
+        }
         let allowed = checked.allowed() - checked.other_rounding();
         let for_product = |rounding: ProductRounding| rounding.tightening(FOR_PRODUCT * allowed);
         let as_it_is = for_product(checked.product_rounding());
@@ -139,7 +144,8 @@ impl Failed<'_> {
         }
         if self.attempt.is_of_second_order() && checked.squared_norm() > BEYOND_REACH * self.budget {
             let gain = GAIN_OF_DOUBLING.powf((Probes::MOST.count as f64 / self.probes.count as f64).log2());
-            let is_worth_it = self.attempt.deflates && self.order.rows.len() >= FOR_MOST_PROBES[0];
+            let is_worth_it = self.attempt.deflates
+                && (self.order.rows.len() >= FOR_MOST_PROBES[0] || self.attempt.insists());
             if self.probes == Probes::MOST && self.order.rows.len() <= FOR_MOST_PROBES[1] {
                 return self.give_way(reason, Some(checked));
             } else if is_worth_it && self.probes != Probes::MOST && checked.deflated_error() < gain * allowed
@@ -206,12 +212,17 @@ impl Failed<'_> {
 
     /// Rounding may have spoilt a small variance. Nothing unless a method has more digits for this request.
     pub fn with_more_digits(self) -> Option<Verdict> {
-        let &Attempt { method, budget, nth, memory_factor, digits, .. } = self.attempt;
-        let fallback =
-            self.attempt.last_resort(self.order.rows.len()).filter(|_| digits != Digits::Forgone)?;
+        let fallback = self.attempt.last_resort(self.order.rows.len())?;
+        (self.attempt.digits != Digits::Forgone)
+            .then(|| self.fall_back_if_affordable(Reason::Unpredictable, fallback))
+    }
+
+    /// See [`Attempt::substitute`].
+    fn fall_back_if_affordable(self, reason: Reason, fallback: (Method, Budget)) -> Verdict {
+        let &Attempt { method, budget, nth, memory_factor, .. } = self.attempt;
         let attempt =
             Attempt { digits: Digits::More { method, budget, nth, memory_factor }, ..self.attempt.clone() };
-        Some(Failed { attempt: &attempt, ..self }.fall_back(Reason::Unpredictable, fallback))
+        Failed { attempt: &attempt, ..self }.fall_back(reason, fallback)
     }
 
     /// The bound on its gradient was `excess` times too wide. There is only one such retry, so it aims well below.
@@ -243,6 +254,14 @@ impl Failed<'_> {
             && checked.allowed() < TOLERANCE * (NEAR_ZERO * sites as f64)
             && (self.attempt.algorithm().takes_panels()
                 || !algorithm(Method::DoubleDouble).exceeds_double(sites))
+    }
+
+    fn job(&self) -> Job<'_> {
+        self.attempt.job(self.order.rows.len(), 1)
+    }
+
+    fn has_more_digits(&self) -> bool {
+        self.attempt.algorithm().has_more_digits(&self.job())
     }
 
     fn is_double(&self) -> bool {
@@ -287,26 +306,35 @@ impl Failed<'_> {
             next.request.map_only = true;
             return Verdict::Again(next);
         }
-        if self.attempt.algorithm().takes_panels() && self.attempt.panel.stations > covariance::MAX_STATIONS {
-            return Verdict::Refused(match measured.map(|checked| refusal(checked, self.order.rows.len())) {
-                _ if reason == Reason::Damaged => Refusal::Damaged,
-                None | Some(Refusal::IllConditioned { .. }) => Refusal::LargePanel,
-                Some(other) => other,
-            });
-        }
         let fallback = self.attempt.algorithm().fallback(self.budget, measured);
-        self.fall_back(reason, fallback.expect("a method that approximates has a fallback"))
+        let fallback = fallback.expect("a method that approximates has a fallback");
+        let is_in_space = self.attempt.has_hierarchy() && Extent::of(&self.order.sites) != Extent::Surface;
+        if is_in_space
+            && !self.attempt.insists()
+            && matches!(reason, Reason::Crowded | Reason::Inaccurate { .. })
+        {
+            return self.fall_back_if_affordable(reason, fallback);
+        } else if !self.attempt.algorithm().takes_panels()
+            || self.attempt.panel.stations <= covariance::MAX_STATIONS
+        {
+            return self.fall_back(reason, fallback);
+        }
+        match measured.map(|checked| refusal(checked, self.order.rows.len())) {
+            _ if reason == Reason::Damaged => Verdict::Refused(Refusal::Damaged),
+            None | Some(Refusal::IllConditioned { .. }) => match kalman::is_worth_waiting_for(&self.job()) {
+                true => self.fall_back_if_affordable(reason, fallback),
+                false => Verdict::Refused(Refusal::LargePanel),
+            },
+            Some(other) => Verdict::Refused(other),
+        }
     }
 
     /// Nothing was approximated, so only more digits can help, if there is a method that has them for this request.
-    /// Or a narrower bound: on a smooth panel, the filter's is wider than that by modes.
     fn last_resort(self, reason: Reason, otherwise: Refusal) -> Verdict {
         match self.attempt.last_resort(self.order.rows.len()) {
             _ if otherwise == Refusal::Overflow => Verdict::Refused(otherwise),
             Some(fallback) => self.fall_back(reason, fallback),
-            None if let Some(panel) = self.panel_for_modes.filter(|_| reason != Reason::Pivot) => {
-                Verdict::Again(Attempt { panel, memory_factor: 1.0, ..self.next(reason) }.by_modes())
-            }
+            None if self.has_more_digits() => Verdict::Again(self.next(reason)),
             None => Verdict::Refused(otherwise),
         }
     }
@@ -453,6 +481,11 @@ impl Attempt {
             })
     }
 
+    /// Whether it is the [substitute](Self::substitute) for the filter on a large panel. It has failed before, so it need not run.
+    pub(crate) fn has_forgone_the_filter(&self) -> bool {
+        self.method == Method::Kronecker && self.digits == Digits::Forgone
+    }
+
     /// Whether it follows an attempt by the same method that ran out of memory, and wants more.
     pub fn asks_for_more_than(&self, before: &Self) -> bool {
         self.method == before.method && self.memory_factor > before.memory_factor
@@ -505,7 +538,6 @@ mod tests {
             budget: 1e-6,
             probes: Probes::FEWEST,
             order: &order,
-            panel_for_modes: None,
             forgoes_far_field: false,
             spent: Tally::default(),
         }) {

@@ -191,7 +191,7 @@ pub enum Refusal {
         "a part of the dataset could not be fetched from the nodes that hold it; check them, and submit again"
     )]
     Unfetched,
-    /// The one method for so many stations has not reached the tolerance.
+    /// The method for so many stations has not reached the tolerance, and the filter would take too much time or memory.
     #[error(
         "1e-8 cannot be vouched for in a panel of so many stations at these parameters: either the nugget is next to \
          nothing, or each gap depends on thousands of others, as in a very weak field or an outage of a whole region; \

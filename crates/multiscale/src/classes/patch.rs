@@ -130,6 +130,7 @@ impl TaskClass<1> for Patches {
         let mut hand_up = is_early(shape, patch).then(|| maker.handing_up(blocks.clone()));
         let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
+            workspace.suit(self.0.insists);
             let (each, mut unexplained, mut precision) =
                 (budget / shape.blocks() as f64, 0.0, Precision::F32);
             for block in blocks {

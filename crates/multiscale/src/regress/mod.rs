@@ -13,4 +13,4 @@ mod workspace;
 pub(super) use self::regression::{Regression, Regressor};
 pub(super) use self::trace::weighted;
 pub(super) use self::tracer::Tracer;
-pub(super) use self::workspace::Workspace;
+pub(super) use self::workspace::{MOST_PREDICTORS, Workspace};

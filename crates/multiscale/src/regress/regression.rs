@@ -19,7 +19,7 @@ use super::kept;
 use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::trace;
-use super::workspace::{MOST_PREDICTORS, Workspace};
+use super::workspace::Workspace;
 use crate::matrix::{Errors, View};
 
 /// The quads of a block.
@@ -79,6 +79,7 @@ pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
     level: usize,
     bordered: &'a mut Bordered,
+    pub(super) most_predictors: usize,
     /// Of the residuals, as the last call of [`Self::sketch`] left them.
     pub(super) sketch: Sketch,
     /// The targets, and then the predictors.
@@ -94,7 +95,7 @@ impl<'a> Regressor<'a> {
     /// The `precision` is handed from each block of a patch to the next, and starts as single.
     pub fn new(
         view: &'a View<'a>,
-        Workspace { foresight, bordered }: &'a mut Workspace,
+        Workspace { foresight, bordered, most_predictors }: &'a mut Workspace,
         precision: &'a mut Precision,
     ) -> Self {
         let (sketch, members, rows, totals) = Default::default();
@@ -102,6 +103,7 @@ impl<'a> Regressor<'a> {
             nearby: Nearby::new(view, foresight),
             level: view.level,
             bordered,
+            most_predictors: *most_predictors,
             sketch,
             members,
             rows,
@@ -136,7 +138,7 @@ impl<'a> Regressor<'a> {
         budget: f64,
     ) -> Result<Regression, Pivot> {
         let (began, ranked) = (Instant::now(), kept.ranked(spare, block, self.nearby.cells().count()));
-        let Some(ranked) = ranked.filter(|it| SIBLINGS + it.quads.len() <= MOST_PREDICTORS) else {
+        let Some(ranked) = ranked.filter(|it| SIBLINGS + it.quads.len() <= self.most_predictors) else {
             return self.regress(block, budget);
         };
         self.begin(block);

@@ -14,7 +14,6 @@ use tile::{Pivot, QUAD, QUADS_IN_PANEL, Quad, QuadId};
 use super::gaps;
 use super::nearby::Member;
 use super::regression::{Regressor, TARGETS};
-use super::workspace::MOST_PREDICTORS;
 use crate::reach::{most_hops, within_hops};
 use crate::shape::FIRST_SHARED;
 
@@ -148,8 +147,9 @@ impl<'r, 'a> Selection<'r, 'a> {
                 is_wanted.then_some(())
             });
             let wanted = wanted.take(ROUND).count().next_multiple_of(QUADS_IN_PANEL);
-            let count =
-                whole_panels(wanted.min(TARGETS + MOST_PREDICTORS - members).min(self.candidates.len()));
+            let count = whole_panels(
+                wanted.min(TARGETS + self.regressor.most_predictors - members).min(self.candidates.len()),
+            );
             if unexplained <= budget || count == 0 {
                 return Ok(unexplained);
             }

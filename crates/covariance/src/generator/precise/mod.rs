@@ -7,6 +7,7 @@ mod distance;
 mod piece;
 mod sample;
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::OnceLock;
 
@@ -165,7 +166,10 @@ impl Precise {
     #[inline(always)]
     fn tables(&self, square: f64) -> &Tables {
         let exponent = (square.to_bits() >> OCTAVE_SHIFT) as usize % OCTAVES;
-        self.octaves[exponent].get_or_init(|| self.tabulate(exponent).into())
+        self.octaves[exponent].get_or_init(|| {
+            let Ok(tables) = tile::made_twice(|| Ok::<_, Infallible>(self.tabulate(exponent).into()));
+            tables
+        })
     }
 
     #[cold]
