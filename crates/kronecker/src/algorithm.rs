@@ -46,7 +46,7 @@ pub fn takes(request: &Request, problem: &Problem) -> Result<bool, String> {
 }
 
 /// Whether this method can answer a request on a panel.
-fn is_able(request: &Request, problem: &Problem) -> bool {
+pub fn is_able(request: &Request, problem: &Problem) -> bool {
     problem.panel(&request.model).stations.len() >= MOMENTS && obstacle(request, problem).is_none()
 }
 

@@ -66,7 +66,7 @@ mod variances;
 mod vectors;
 mod windows;
 
-pub use self::algorithm::{ByModes, takes};
+pub use self::algorithm::{ByModes, is_able, takes};
 pub use self::draft::Draft;
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;

@@ -8,7 +8,7 @@ use geometry::Sites;
 use graph::totals::Judge;
 use graph::{Ending, Failure, LikelihoodGraph, Tally, ending};
 use method::{Factor, Gang, Ingredients, Predicts};
-use problem::request::{Places, Product, Request};
+use problem::request::{Method, Places, Product, Request};
 use problem::setup::Setup;
 use problem::{Problem, Targets};
 use queries::map::Mapping;
