@@ -92,6 +92,16 @@ def test_it_settles_if_all_sensors_are_faulty_at_once(cluster, days):
     assert_flags(cluster, table, NETWORK, is_faulty)
 
 
+@pytest.mark.parametrize("size", [1e3, 1e30])
+@pytest.mark.parametrize("name", ["range", "effects", "nested"])
+def test_it_settles_if_a_whole_corner_is_faulty(cluster, name, size):
+    table, options = drawn(np.random.default_rng(3), SCENES[name])
+    is_faulty = (table.x < 0.3) & (table.y < 0.3)
+    table["value"] += size * is_faulty * (1 + table.x)
+    evaluation, found = maps.run(cluster, open_fit(cluster, table), SCENES[name].truth, screen=4, **options)
+    assert "warnings" not in evaluation["prediction"] and ((found.flagged > 0) == is_faulty).all()
+
+
 @pytest.mark.parametrize("others", [0, 1], ids=["a term of their own", "far out in a term"])
 @pytest.mark.parametrize("along", ["group", "time"])
 def test_what_a_covariate_explains_is_no_fault(cluster, along, others):

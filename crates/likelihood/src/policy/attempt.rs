@@ -59,7 +59,7 @@ pub struct Attempt {
     /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Self::counted) them.
     pub(crate) only_counts: bool,
     /// What the earlier rounds of a [screening](Request::screen) have found.
-    pub(crate) screening: Screening,
+    pub(crate) screening: Box<Screening>,
     /// For the rows or the sites that an earlier round could not leave out.
     pub(crate) replacements: Replacements,
     /// If it is at a [hold-out](super::hold_out): the attempt that wants that, and the number of the dataset's rows.
@@ -136,7 +136,7 @@ impl Attempt {
             levels: 0,
             panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
-            screening: Screening::default(),
+            screening: Box::default(),
             replacements: Replacements::default(),
             serves: None,
             keeping: Keeping::Nothing,
@@ -363,7 +363,7 @@ impl Attempt {
 
     /// What follows a refusal, if that may be for the lack of the rows that its screening has dropped.
     pub(crate) fn keeping_all_rows(&self) -> Option<Self> {
-        let again = || Self { screening: self.screening.keeping_all_rows(), ..self.clone() };
+        let again = || Self { screening: self.screening.keeping_all_rows().into(), ..self.clone() };
         self.screening.drops_rows().then(again)
     }
 
@@ -377,7 +377,7 @@ impl Attempt {
         let next =
             self.screening.after(left_out, (rows.values(), &self.marked(rows)?), &self.request.model, limit);
         // Its values depend on this round's probes, so it needs others.
-        Ok(next.map(|screening| Self { screening, nth: self.nth + 1, ..self.clone() }))
+        Ok(next.map(|it| Self { screening: it.into(), nth: self.nth + 1, ..self.clone() }))
     }
 
     pub(crate) fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {

@@ -116,7 +116,8 @@ impl Screening {
         let targets = self.wanted().iter().flat_map(|it| &it.targets).map(|&row| row as usize).collect_vec();
         let miss = |(row, mean, &variance): (usize, &f64, &f64)| Miss {
             place: place_of[row],
-            error: model.to_gaussian(values[row]) - mean,
+            value: model.to_gaussian(values[row]),
+            mean: *mean,
             variance,
         };
         let misses = izip!(targets, &found.mean, &found.variance).map(miss).collect_vec();
@@ -176,8 +177,9 @@ impl Screening {
             steps: Vec::new(),
             ..self.clone()
         };
-        next.faults
-            .retain(|(it, _)| !is_short(it) || near(it).all(|place| places.binary_search(&place).is_err()));
+        next.faults.retain(|(it, _)| {
+            !is_short(it) || near(it).all(|place| !is_crowded(place) && places.binary_search(&place).is_err())
+        });
         Some(next)
     }
 
@@ -197,14 +199,21 @@ impl Screening {
     fn shift_crowd(&mut self, series: &Series, mut misses: Vec<Miss>, narrowings: usize, limit: f64) {
         let held = misses.len();
         let least = if self.before_crowd.is_some() { SUSPICIOUS * limit } else { limit };
-        misses.retain(|it| it.error.abs() > least * it.variance.sqrt());
+        misses.retain(|it| it.error().abs() > least * it.variance.sqrt());
         if misses.is_empty() {
             self.do_without();
         } else if misses.len() < held && narrowings < MOST_NARROWINGS {
             let places = misses.iter().map(|it| it.place).collect_vec();
             self.stage = Stage::WithoutCrowd(held_out(series, &places), narrowings + 1);
         } else {
-            self.faults.extend(misses.iter().map(|it| (it.place..it.place + 1, it.error)));
+            for it in misses {
+                // A huge shift is rounded, and a second one makes up for that.
+                let rest =
+                    Some(it.value - it.error() - it.mean).filter(|rest| rest * rest > 1e-6 * it.variance);
+                self.faults.extend(
+                    [it.error()].into_iter().chain(rest).map(|shift| (it.place..it.place + 1, shift)),
+                );
+            }
         }
     }
 
@@ -255,19 +264,19 @@ impl Screening {
     /// Shifts each to the level that the others predict. The next round shows how much those vary, and judges it by that.
     fn shift_sensors(&mut self, series: &Series, misses: &[Miss]) {
         let of_sensor = |own: &[Miss]| {
-            let [error, variance] = [|it: &Miss| it.error, |it: &Miss| it.variance]
+            let [error, variance] = [Miss::error, |it: &Miss| it.variance]
                 .map(|of| median(own.iter().map(of).collect()).expect("it has a row"));
-            Miss { place: own[0].place, error, variance }
+            (own[0].place, error, variance)
         };
         let levels = misses
             .chunk_by(|a, b| series.sensor_at(a.place) == series.sensor_at(b.place))
             .map(of_sensor)
             .collect_vec();
         // Even a fit to the faults leaves them over one standard error. Covariates that explain a level leave less.
-        if self.apart.is_empty() && levels.iter().all(|it| it.error * it.error < it.variance) {
+        if self.apart.is_empty() && levels.iter().all(|&(_, error, variance)| error * error < variance) {
             return;
         }
-        for Miss { place, error, variance } in levels {
+        for (place, error, variance) in levels {
             let own = &series.sensors[series.sensor_at(place)];
             match self.faults.iter_mut().rfind(|fault| fault.0 == *own) {
                 Some(fault) => fault.1 += error,
@@ -278,9 +287,16 @@ impl Screening {
     }
 }
 
-/// By how much a hold-out's prediction has missed the value at a place.
+/// The value at a place, and a hold-out's prediction of it.
 struct Miss {
     place: usize,
-    error: f64,
+    value: f64,
+    mean: f64,
     variance: f64,
+}
+
+impl Miss {
+    fn error(&self) -> f64 {
+        self.value - self.mean
+    }
 }
