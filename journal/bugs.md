@@ -461,6 +461,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Formulas take other hours than the data has](bug-formulas-misread-times.md)
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
+- [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
 - [Uploads of one file spoiled each other behind a closed port](bug-twin-pushes.md)
 - [A small fault in a mixing moved an answer beyond its bound](bug-small-fault-in-a-mixing.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

@@ -32,6 +32,7 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// The first history of a cluster.
     pub fn new(cluster: ClusterId) -> Self {
         Self {
             cluster,
@@ -44,14 +45,17 @@ impl Lineage {
         }
     }
 
+    /// The cluster whose history it is.
     pub fn cluster(self) -> ClusterId {
         self.cluster
     }
 
+    /// The index of the entry that named its first voters.
     pub fn first_index(self) -> u64 {
         self.first_index
     }
 
+    /// The same, with its first voters named at this index.
     pub fn beginning_at(self, first_index: u64) -> Self {
         Self { first_index, ..self }
     }
@@ -93,19 +97,25 @@ impl Lineage {
         self.recoveries
     }
 
-    pub(crate) fn last_recovery(self) -> Option<String> {
-        (self.recoveries > 0).then(|| format!("{} {}", self.recoveries, self.draw))
+    /// Tells it from the histories of other clusters, and from other recoveries of its own.
+    pub fn name(self) -> String {
+        match self.recoveries {
+            0 => self.cluster.to_string(),
+            recoveries => format!("{recoveries} {}", self.draw),
+        }
     }
 
     /// The place of this lineage's entry with that `index`.
     pub fn position(self, index: u64) -> Position {
-        Position { recoveries: self.recoveries, kept: self.kept.map(|it| it.index), draw: self.draw, index }
+        let Self { cluster, recoveries, kept, draw, .. } = self;
+        Position { recoveries, kept: kept.map(|it| it.index), draw, index, cluster }
     }
 
     /// Whether the log up to a `position` is sure to be a part of this history.
     pub fn includes(self, position: Position) -> bool {
         let kept = |back: usize| Some([self.kept].iter().chain(&self.kept_before).nth(back)?.as_ref()?.index);
         match self.recoveries.checked_sub(position.recoveries).map(|missed| missed as usize) {
+            _ if position.cluster != self.cluster => false,
             Some(0) => position == self.position(position.index),
             // Of an earlier recovery we do not know the draw, so it may have been a rival of ours.
             Some(missed) => position.recoveries == 0 && Some(position.index) <= kept(missed - 1),
@@ -121,6 +131,7 @@ pub struct Position {
     kept: Option<u64>,
     draw: u32,
     index: u64,
+    cluster: ClusterId,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,7 +18,7 @@ use tokio_util::sync::DropGuard;
 use transport::{Endpoint, Peer};
 
 use crate::context::Context;
-use crate::directory::Position;
+use crate::directory::{Lineage, Position};
 use crate::presence::Presence;
 use crate::route::{Router, answer_call};
 use crate::wire::{self, Request, Service};
@@ -257,7 +257,16 @@ impl Ledger {
 
     /// Which of these files may be erased, provided that they have not been saved again since this call began.
     pub async fn condemned(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
-        let (mut condemned, or_unknown) = (Vec::new(), self.has_read_folder());
+        self.unwanted(among, self.has_read_folder()).await
+    }
+
+    /// Which of these files the record still knows to have been deleted.
+    pub async fn known_as_deleted(&self, among: &[Digest]) -> Result<Vec<Digest>, Error> {
+        self.unwanted(among, false).await
+    }
+
+    async fn unwanted(&self, among: &[Digest], or_unknown: bool) -> Result<Vec<Digest>, Error> {
+        let mut condemned = Vec::new();
         for some in among.chunks(MOST_DIGESTS) {
             let query = Query::Condemned { among: some.to_vec(), or_unknown };
             condemned.extend(expect!(self.read(query).await, Condemned)?);
@@ -275,9 +284,14 @@ impl Ledger {
         self.context.store.lock().is_some()
     }
 
-    /// A name for the cluster's last recovery, which tells it from one that began at another survivor.
-    pub fn last_recovery(&self) -> Option<String> {
-        self.context.directory.borrow().lineage?.last_recovery()
+    /// The history that this node is in, once it has heard of one.
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.context.directory.borrow().lineage
+    }
+
+    /// Whether this node is a cluster of one.
+    pub fn is_alone(&self) -> bool {
+        self.context.cluster.is_none()
     }
 
     /// A position at or after all that was committed when this was called.
@@ -293,11 +307,6 @@ impl Ledger {
         Some(directory.lineage?.position(directory.witnessed))
     }
 
-    /// Whether every recovery is known to have kept the log up to this `position`.
-    pub fn remembers(&self, position: Position) -> bool {
-        self.context.directory.borrow().lineage.is_some_and(|lineage| lineage.includes(position))
-    }
-
     /// Some of the files of up to `longest` bytes that this node is to fetch or check, beyond those in its assignments.
     pub async fn later_fetches(&self, longest: u64) -> Result<Vec<Dataset>, Error> {
         expect!(self.read(Query::LaterFetches { member: self.me(), longest }).await, Datasets)
@@ -308,7 +317,7 @@ impl Ledger {
         expect!(self.read(Query::IsLent(id)).await, Flag)
     }
 
-    /// The files that were being uploaded where a recovered log ended. They may have been acknowledged after that.
+    /// The files that a recovered log had only in passing. They may have been acknowledged for good after its end.
     pub async fn cut_off_uploads(&self) -> Result<Vec<Digest>, Error> {
         expect!(self.read(Query::CutOffUploads).await, Condemned)
     }

@@ -10,8 +10,11 @@ use tokio::task::spawn_blocking;
 
 use super::founding::{begin_history, offline, replay, restart_history};
 use super::store::Store;
+use crate::LEDGER_FILE;
 use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 
+/// The part of a data folder that has the datasets' files.
+pub const DATASETS_FOLDER: &str = "datasets";
 /// Earlier releases put this file in the folders of a cluster that they had halted.
 const HALTED: &str = "second-cluster";
 
@@ -30,7 +33,7 @@ impl Folder {
         tokio::fs::create_dir_all(dir).await?;
         if !Store::exists(dir) {
             // A node that is started too soon must leave no file in the way of `cholla init`.
-            decide(launch, &Holding::Nothing).map_err(io::Error::other)?;
+            decide(launch, &without_a_ledger(dir)).map_err(io::Error::other)?;
         }
         Store::set_aside_if_truncated(dir);
         let (holding, store) = match open_store(dir).await {
@@ -88,6 +91,15 @@ pub fn examine(dir: &Path) -> io::Result<Holding> {
         return Ok(Holding::Nothing);
     }
     offline(dir, async |store| Ok(holding(dir, store)))
+}
+
+/// Datasets show that the folder has had a ledger.
+fn without_a_ledger(dir: &Path) -> Holding {
+    let mut entries = std::fs::read_dir(dir.join(DATASETS_FOLDER)).into_iter().flatten().flatten();
+    match entries.any(|entry| entry.path().is_file()) {
+        true => Holding::Unreadable(format!("{LEDGER_FILE} is missing, though {DATASETS_FOLDER}/ has files")),
+        false => Holding::Nothing,
+    }
 }
 
 async fn open_store(dir: &Path) -> io::Result<Store> {

@@ -92,6 +92,7 @@ pub fn force_recovery(dir: impl AsRef<Path>, voters: &[SocketAddr]) -> io::Resul
             false => lineage.recovered_again(applied.last),
         };
         skip_lost_ids(&mut applied);
+        applied.state.cut_off_passing_files();
         restart_history(store, applied, lineage, voters).await
     })
 }

@@ -235,7 +235,7 @@ impl Disk {
         !condemned.iter().any(|hash| saves.contains(hash))
     }
 
-    fn path(&self, hash: &Digest) -> PathBuf {
+    pub(super) fn path(&self, hash: &Digest) -> PathBuf {
         self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
     }
 }

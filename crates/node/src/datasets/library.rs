@@ -32,7 +32,7 @@ use crate::memory::Account;
 use crate::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
-pub const FOLDER: &str = "datasets";
+pub const FOLDER: &str = ledger::DATASETS_FOLDER;
 /// Threads that read or prepare datasets, beyond one for each worker. An analyst may have one more than the workers,
 /// so the system shares the cores about evenly between the analysts, and a long reading holds up only its owner.
 const FURTHER_SCANS: u64 = 16;

@@ -1,30 +1,118 @@
-//! Setting aside the files that a recovery has forgotten. They may be the only copies of acknowledged datasets.
+//! Setting aside the files that the ledger does not want, but that nobody may have deleted.
+//!
+//! A record can say that a file was deleted only if its own history has brought that file here. So a folder is *sorted* when it
+//! finds itself in another history: after a recovery, or under another cluster's ledger. Its *strays* are the files that this
+//! history cannot answer for. They may be the only copies of acknowledged datasets, so they are never just erased.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use ledger::Digest;
+use ledger::{Digest, Error, Ledger, Lineage};
 
-/// Names the recovery that the files in a `folder` have been sorted after.
-fn note_beside(folder: &Path) -> PathBuf {
-    folder.with_extension("recoveries")
+use super::{Disk, Verified};
+use crate::blocking;
+
+/// What a running node knows of its folder.
+#[derive(Default)]
+pub struct Sorting {
+    sorted_in: Option<Lineage>,
+    /// Those that are not set aside yet.
+    strays: HashSet<Digest>,
+    /// Whether the next start will know that the folder is sorted.
+    is_noted: bool,
 }
 
-/// Whether the `folder` has yet to be sorted after this `recovery`.
-pub fn is_due(folder: &Path, recovery: &str) -> bool {
-    fs::read_to_string(note_beside(folder)).ok().as_deref() != Some(recovery)
-}
-
-/// Gives those of the `forgotten` files that are in the `folder` a second name outside it, so that they may be erased there.
-pub fn set_aside(folder: &Path, forgotten: &[Digest], recovery: &str) -> io::Result<()> {
-    let aside = folder.with_extension("superseded");
-    let names = forgotten.iter().map(|&hash| blake3::Hash::from(hash).to_string());
-    for name in names.filter(|name| folder.join(name).exists() && !aside.join(name).exists()) {
-        fs::create_dir_all(&aside)?;
-        fs::hard_link(folder.join(&name), aside.join(&name))?;
-        File::open(&aside)?.sync_all()?;
-        tracing::warn!(path = %aside.join(name).display(), "set aside a file that the recovery does not name");
+impl Sorting {
+    /// The `held` files that may be erased.
+    pub async fn erasable(
+        &mut self,
+        ledger: &Ledger,
+        disk: &Disk,
+        held: &[Digest],
+    ) -> Result<Vec<Digest>, Error> {
+        let (has_read_folder, before) = (ledger.has_read_folder(), ledger.lineage());
+        let mut condemned = ledger.condemned(held).await?;
+        let unchanged = || before.filter(|_| before == ledger.lineage()).ok_or(Error::Unavailable);
+        let history = unchanged()?;
+        if self.sorted_in != Some(history) {
+            let strays = strays(ledger, history, disk, held, &condemned).await?;
+            let disk = disk.clone();
+            let has_seen_all = has_read_folder && blocking(move || can_be_listed(&disk)).await;
+            *self = Self { sorted_in: has_seen_all.then_some(unchanged()?), strays, is_noted: false };
+        }
+        if self.sorted_in.is_some() && !self.is_noted {
+            let (disk, mut strays) = (disk.clone(), self.strays.clone());
+            (self.is_noted, self.strays) = blocking(move || {
+                let warn = |error: &io::Error| tracing::warn!(%error, "cannot set aside a file that the ledger does not name");
+                let aside = Disk::open(disk.folder().with_extension("superseded")).leaving_room();
+                strays.retain(|hash| set_aside(&disk, &aside, hash).inspect_err(warn).is_err());
+                (strays.is_empty() && note(&disk, history), strays)
+            })
+            .await;
+        }
+        condemned.retain(|hash| !self.strays.contains(hash));
+        Ok(condemned)
     }
-    fs::write(note_beside(folder), recovery)
+}
+
+async fn strays(
+    ledger: &Ledger,
+    history: Lineage,
+    disk: &Disk,
+    held: &[Digest],
+    condemned: &[Digest],
+) -> Result<HashSet<Digest>, Error> {
+    let (disk, path, is_alone) = (disk.clone(), note_of(disk), ledger.is_alone());
+    let noted = blocking(move || fs::read_to_string(path).ok()).await;
+    let is_sorted = noted == Some(history.name());
+    // A cluster of one cannot know that its ledger is not an old copy, so it has a look at every start.
+    if is_sorted && !is_alone {
+        return Ok(HashSet::new());
+    }
+    // Earlier releases made a note only after a recovery.
+    let seems_at_home = is_sorted || noted.is_none() && history.recoveries() == 0;
+    let known = HashSet::<Digest>::from_iter(ledger.known_as_deleted(condemned).await?);
+    let was_deleted = move |hash: &Digest| match disk.date_of(hash) {
+        Some(date) => history.includes(date) && (known.contains(hash) || !is_alone),
+        None => seems_at_home && known.contains(hash),
+    };
+    let condemned = condemned.to_vec();
+    let mut strays: HashSet<_> =
+        blocking(move || condemned.into_iter().filter(|it| !was_deleted(it)).collect()).await;
+    if history.recoveries() > 0 && !is_sorted && !held.is_empty() {
+        let passing = HashSet::<Digest>::from_iter(ledger.cut_off_uploads().await?);
+        strays.extend(held.iter().filter(|&hash| passing.contains(hash)));
+    }
+    Ok(strays)
+}
+
+/// Names the history in which the folder was last sorted.
+fn note_of(disk: &Disk) -> PathBuf {
+    disk.folder().with_extension("recoveries")
+}
+
+/// Returns whether the note now names this `history`.
+fn note(disk: &Disk, history: Lineage) -> bool {
+    let (path, name) = (note_of(disk), history.name());
+    let draft = path.with_extension("sorted");
+    fs::read_to_string(&path).is_ok_and(|noted| noted == name)
+        || fs::write(&draft, name).and_then(|()| fs::rename(&draft, path)).is_ok()
+}
+
+fn can_be_listed(disk: &Disk) -> bool {
+    fs::read_dir(disk.folder()).err().is_none_or(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+/// Gives a file, if it is on the `disk`, a second name outside its folder. That takes a copy if the folder has a disk of its own.
+fn set_aside(disk: &Disk, aside: &Disk, hash: &Digest) -> io::Result<()> {
+    let (from, to) = (disk.path(hash), aside.path(hash));
+    if !from.try_exists()? {
+        return Ok(());
+    }
+    fs::create_dir_all(aside.folder())?;
+    fs::hard_link(&from, &to).or_else(|_| aside.save(&Verified::open(&from, *hash)?, None))?;
+    tracing::warn!(path = %to.display(), "set aside a file that the ledger does not name");
+    File::open(aside.folder())?.sync_all()
 }

@@ -112,6 +112,16 @@ impl State {
         }
     }
 
+    /// For a recovery. Notes the files that would go without a deletion, though the lost part of the log may have made
+    /// lasting datasets of them.
+    pub fn cut_off_passing_files(&mut self) {
+        let datasets = self.lent.keys().chain(self.provisional.keys());
+        let mut passing = Vec::from_iter(datasets.flat_map(|&id| self.with_parts(self.dataset(id).hash)));
+        passing.extend(self.unfinished.values().flat_map(|upload| upload.parts.iter().flatten()));
+        passing.extend(self.expected_uploads.keys());
+        self.cut_off_uploads.extend(passing);
+    }
+
     /// Those of these files that no dataset, upload or backup needs. Files of which the record knows nothing are
     /// included only if `or_unknown`.
     pub(super) fn condemned(&self, among: &[Digest], or_unknown: bool) -> Vec<Digest> {

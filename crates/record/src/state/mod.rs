@@ -318,7 +318,6 @@ impl State {
     /// because it may know of runs whose numbers are about to be given out again.
     pub fn restart_with(&mut self, voters: &[SocketAddr]) {
         self.pardon(true);
-        self.cut_off_uploads.extend(self.expected_uploads.keys());
         let members = Vec::from_iter(self.members().cloned());
         self.evict(&Vec::from_iter(members.iter().map(|member| member.peer.id)));
         self.forget_when_they_went(&members);

@@ -104,7 +104,7 @@ pub enum Query {
         disk: DiskId,
         after: Option<Digest>,
     },
-    /// The files that were being uploaded where a recovered log ended, and have not been recorded since.
+    /// The files that a recovered log had [only in passing](State::cut_off_passing_files), and that have not been recorded since.
     CutOffUploads,
     /// Whether a dataset exists only for loans.
     IsLent(DatasetId),
