@@ -1,6 +1,6 @@
 //! What the parts of one node's ledger share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use record::admission::Health;
 use record::state::Outcome;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use transport::Endpoint;
 
@@ -51,6 +51,21 @@ struct Greeting {
     refused: Option<Lineage>,
 }
 
+/// A node that has offered its log to the gate.
+pub struct Witness {
+    pub offered: Instant,
+    /// What it is to be asked when it next calls, and who waits for its testimony.
+    pub awaited: Option<(Summons, oneshot::Sender<Bytes>)>,
+}
+
+/// The gate's question, as it travels in the answer to a witness's own call.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summons {
+    /// It comes back with the testimony, and shows that this is later than the question.
+    pub nonce: u64,
+    pub fenced: BTreeSet<SocketAddr>,
+}
+
 /// What the rest of a node asks of it while it leads.
 pub trait Leading: Send + Sync {
     /// Nothing if the node has ceased to lead.
@@ -66,6 +81,7 @@ pub struct Context {
     pub address: SocketAddr,
     pub disk: DiskId,
     pub dir: PathBuf,
+    pub has_a_new_folder: bool,
     /// The cluster that the node's key names. A cluster of one has no key.
     pub cluster: Option<ClusterId>,
     /// Whether the ledger's file has been read since the start, so that the folder is known to be of this history.
@@ -82,8 +98,8 @@ pub struct Context {
     pub held_up: Mutex<Option<crate::Error>>,
     /// The voters whose folders are said to have left their addresses: when that was said, and where each has gone.
     pub vacated: Mutex<BTreeMap<SocketAddr, (Instant, Option<SocketAddr>)>>,
-    /// The nodes that have lately offered their logs to the gate, and when.
-    pub witnesses: Mutex<BTreeMap<SocketAddr, Instant>>,
+    /// The nodes that have lately offered their logs to the gate.
+    pub witnesses: Mutex<BTreeMap<SocketAddr, Witness>>,
     /// Whether this node has had a vote since its start, or has seen that every voter is there.
     pub has_found_its_place: AtomicBool,
     /// Rung when Raft calls on a node that is not yet running it.
@@ -111,6 +127,7 @@ impl Context {
             endpoint,
             disk: folder.disk(),
             dir: folder.dir().to_owned(),
+            has_a_new_folder: folder.is_new,
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),
             is_muffled: AtomicBool::default(),
@@ -153,11 +170,23 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
-        if !self.dissent.refuses(self.address, &self.directory, &theirs.directory) {
+        if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
+            && !self.leaves_it_to_the_voters(&theirs.directory)
+        {
             self.learn(&theirs.directory);
         }
         self.dissent.hear(&self.directory, theirs.from, theirs.directory.lineage, theirs.refused);
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
+    }
+
+    /// A node without a vote does not leave a living leader for a rival recovery, which that leader may yet refuse.
+    fn leaves_it_to_the_voters(&self, theirs: &Directory) -> bool {
+        let is_led = self.is_led();
+        let ours = self.directory.borrow();
+        let is_rival = |(ours, theirs): (Lineage, Lineage)| ours != theirs && !theirs.descends_from(ours);
+        is_led
+            && !ours.voters.contains(&self.address)
+            && ours.lineage.zip(theirs.lineage).is_some_and(is_rival)
     }
 
     /// Whether this node can neither work nor vote: its ledger's disk has stopped answering, or it [is muffled](Self::is_muffled).

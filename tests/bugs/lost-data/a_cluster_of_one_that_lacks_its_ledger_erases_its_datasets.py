@@ -1,8 +1,8 @@
-"""The folder of a cluster of one has lost `ledger.redb`, as to fsck or to a move that was cut short. Its node is started
-as ever. It must not erase the only copies of the datasets (P47: a torn disk erases nothing).
+"""The folder of a cluster of one has lost `ledger.redb`, as to fsck or to a move that was cut short. Its node is
+started as ever. It must not erase the only copies of the datasets (P47: a torn disk erases nothing).
 
-It founds a new cluster, which names no file, and sweeps them all away at once. Putting the ledger back is then too late.
-In the control the ledger's file is there but empty, and the node refuses to start.
+It founds a new cluster, which names no file, and sweeps them all away at once. Putting the ledger back is then too
+late. In the control the ledger's file is there but empty, and the node refuses to start.
 """
 
 import signal

@@ -1,8 +1,9 @@
 """A recovery from a lagging log forgets an acknowledged dataset. Its files must be set aside (P55, operations.md).
 
-They are not if the kept log knows them as something that passes: a table on loan, which was then uploaded for good, or the
-parts of an upload, which was then finished. The one sorting after the recovery finds them wanted. When the loan ends, or
-the upload is given up (as it is by itself after an hour), every copy is erased. In the control the kept log knows nothing.
+They are not if the kept log knows them as something that passes: a table on loan, which was then uploaded for good, or
+the parts of an upload, which was then finished. The one sorting after the recovery finds them wanted. When the loan
+ends, or the upload is given up (as it is by itself after an hour), every copy is erased. In the control the kept log
+knows nothing.
 """
 
 import contextlib

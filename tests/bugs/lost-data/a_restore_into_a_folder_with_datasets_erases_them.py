@@ -1,6 +1,6 @@
-"""A cluster of one has a damaged ledger, and is told to restore a backup. The restore refuses the folder while it "holds a
-ledger", so the operator moves the ledger's file away. The restore must then still refuse, or keep the tables that came after
-the backup: `--data` is an "empty data folder", and a restore overwrites nothing (P96).
+"""A cluster of one has a damaged ledger, and is told to restore a backup. The restore refuses the folder while it
+"holds a ledger", so the operator moves the ledger's file away. The restore must then still refuse, or keep the tables
+that came after the backup: `--data` is an "empty data folder", and a restore overwrites nothing (P96).
 
 It takes the folder, and the node's first sweep erases the only copies of those tables. In the control the ledger stays.
 """

@@ -1,8 +1,8 @@
-"""A node's `datasets/` is copied to a larger disk, without extended attributes, and mounted in its place. The node misses a
-recovery and a deletion. Once it is back, a further deletion must erase its copy (P51).
+"""A node's `datasets/` is copied to a larger disk, without extended attributes, and mounted in its place. The node
+misses a recovery and a deletion. Once it is back, a further deletion must erase its copy (P51).
 
-Setting aside is a hard link, which cannot cross disks. So the folder is never counted as sorted, and no copy without a date
-is ever erased again. In the control the copy is on the same disk.
+Setting aside is a hard link, which cannot cross disks. So the folder is never counted as sorted, and no copy without a
+date is ever erased again. In the control the copy is on the same disk.
 """
 
 import contextlib

@@ -69,20 +69,18 @@ impl Dataset {
 
     /// About one row in this many of such a file, evenly spread. The same rows are taken of any other column.
     pub fn sample(source: Arc<dyn Source>, thinning: u64) -> Result<Self, DataError> {
-        let (mut points, mut values) = (Vec::new(), Vec::new());
-        let axes = each_row(&*source, thinning, |point, value| {
-            points.push(point);
-            values.push(value);
-        })?;
-        Ok(Self {
-            sites: sites(axes[0].0 == "lon", points),
-            values: values.into(),
-            axes,
-            source,
-            thinning,
-            placement: None,
-            chosen_from: None,
-        })
+        let axes = measurements_among(&header(&*source)?)?.0;
+        let read = || {
+            let (mut points, mut values) = (Vec::new(), Vec::new());
+            each_row(&*source, thinning, |point, value| {
+                points.push(point);
+                values.push(value);
+            })?;
+            Ok::<_, DataError>((sites(axes[0].0 == "lon", points), Sealed::from(values)))
+        };
+        // No answer rests on a sample.
+        let (sites, values) = if thinning > 1 { read() } else { tile::made_twice(read) }?;
+        Ok(Self { sites, values, axes, source, thinning, placement: None, chosen_from: None })
     }
 
     /// Gives `visit` the value of every row of its file in turn, even if it is only a [sample](Self::sample) of those.
@@ -258,21 +256,26 @@ impl Dataset {
 
     /// New sites, from columns with the same coordinates as the dataset's. They are placed as its own are.
     pub fn locate(&self, columns: &Columns) -> Result<Sites, DataError> {
-        let sites = self.unplaced(columns)?;
-        match &self.placement {
-            Some((marked, metric)) => marked.locate(sites, columns)?.place(metric),
-            None => Ok(sites),
-        }
+        self.place_alike(&self.mark(columns)?)
+    }
+
+    /// The same for `new` sites that are [marked](Self::mark) already.
+    pub fn place_alike(&self, new: &MarkedSites) -> Result<Sites, DataError> {
+        self.placement.as_ref().map_or_else(|| Ok(new.sites().clone()), |(_, metric)| new.place(metric))
     }
 
     /// The [level](MarkedSites::levels) of each of those new sites. One that the data lacks is numbered after the data's.
-    pub fn levels_of(&self, columns: &Columns) -> Result<Vec<u32>, DataError> {
-        Ok(self.marked().levels_of(&self.mark(columns)?))
+    pub fn levels_of(&self, new: &MarkedSites) -> Vec<u32> {
+        self.marked().levels_of(new)
     }
 
     /// Those new sites before any placement, with what their rows say besides.
     pub fn mark(&self, columns: &Columns) -> Result<MarkedSites, DataError> {
-        self.marked().locate(self.unplaced(columns)?, columns)
+        let sites = self.unplaced(columns)?;
+        match &self.placement {
+            Some((marked, _)) => marked.locate(sites, columns),
+            None => Ok(MarkedSites::at_times(sites, None)),
+        }
     }
 
     /// Its rows as they were before any placement.

@@ -12,7 +12,7 @@ use problem::predictors::Predictors;
 use problem::request::{Method, Mode, Places, Request};
 use problem::setup::Setup;
 use problem::stations::Stations;
-use queries::{Gradient, Prediction, Screening};
+use queries::{Gradient, Prediction, Replacements, Screening};
 use serde::{Deserialize, Serialize};
 
 use super::Refusal;
@@ -60,6 +60,10 @@ pub struct Attempt {
     pub(crate) only_counts: bool,
     /// What the earlier rounds of a [screening](Request::screen) have found.
     pub(crate) screening: Screening,
+    /// For the rows or the sites that an earlier round could not leave out.
+    pub(crate) replacements: Replacements,
+    /// If it is at a [hold-out](super::hold_out): the attempt that wants that, and the number of the dataset's rows.
+    pub(crate) serves: Option<Box<(Self, usize)>>,
     /// Whether it looks for the variances of an earlier map, or brings its own for a later one.
     pub(crate) keeping: Keeping,
     /// Whether all double may supply the gradient and leave the value to double-double, which has no gradient.
@@ -82,12 +86,13 @@ pub struct Attempt {
     pub(crate) overrides: Overrides,
 }
 
-/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance.
+/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance. Likewise a
+/// large panel whose windows have failed goes to the filter, and a solid to the whole factor. The cluster may be too small for each.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Digits {
     /// That has not happened.
     AsNeeded,
-    /// It has, and the attempt that passed was like this.
+    /// It has, and the attempt before was like this.
     More { method: Method, budget: Budget, nth: u32, memory_factor: f64 },
     /// The cluster could not afford them.
     Forgone,
@@ -133,6 +138,8 @@ impl Attempt {
             panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
             screening: Screening::default(),
+            replacements: Replacements::default(),
+            serves: None,
             keeping: Keeping::Nothing,
             may_borrow_gradient: false,
             borrowed_gradient: None,
@@ -280,10 +287,10 @@ impl Attempt {
         self.algorithm().predicts() == Predicts::WithEveryQuery
     }
 
-    /// What is left to try on so many `sites`, if it fails with a budget of zero. A map has nothing.
+    /// What is left to try on so many `sites`, if it fails with a budget of zero. A large map has nothing.
     pub(crate) fn last_resort(&self, sites: usize) -> Option<(Method, Budget)> {
         let fallback = self.algorithm().fallback(0.0, None);
-        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites) && !self.maps())
+        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites))
     }
 
     /// Gives a small problem the levels of a large one, for the simulator.
@@ -342,10 +349,10 @@ impl Attempt {
             .map_err(|why| Refusal::Input(why.to_string()))
     }
 
-    /// The `rows` without the faults that its screening has found, if there are any.
+    /// The `rows` without the faults that its screening has found, or those that it holds out, if there are any.
     pub(crate) fn mended(&self, rows: &Problem) -> Result<Option<Problem>, Refusal> {
         if self.screening.is_empty() {
-            return Ok(None);
+            return self.kept_rows(rows);
         }
         let (rows, model, screening) = (rows.dataset(), &self.request.model, &self.screening);
         let marked = self.marked(rows)?;
@@ -364,7 +371,7 @@ impl Attempt {
     /// The next round of its screening, if the one in which each of the `rows` was `left_out` is not the last.
     pub(crate) fn screened(
         &self,
-        left_out: &mut Prediction,
+        left_out: (&mut Prediction, f64),
         rows: &Dataset,
     ) -> Result<Option<Self>, Refusal> {
         let Some(limit) = self.request.screen else { return Ok(None) };
@@ -374,7 +381,7 @@ impl Attempt {
         Ok(next.map(|screening| Self { screening, nth: self.nth + 1, ..self.clone() }))
     }
 
-    fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {
+    pub(crate) fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {
         MarkedSites::read(rows, &self.request.marks, self.request.model.has_time()).map_err(MeanError::Data)
     }
 
@@ -406,6 +413,10 @@ impl Attempt {
             Reason::Inaccurate { bound } if retry.method == self.method => bound,
             _ => 0.0,
         };
+        let is_miss = |retry: &&Retry| {
+            retry.method == self.method
+                && matches!(retry.reason, Reason::Inaccurate { .. } | Reason::Pivot | Reason::Unpredictable)
+        };
         Job {
             request: &self.request,
             sites,
@@ -414,10 +425,17 @@ impl Attempt {
             budget: self.budget,
             probes: self.probes(),
             deflates: self.deflates,
+            insists: self.insists(),
             maps: self.maps(),
+            misses: self.retries.iter().filter(is_miss).count(),
             widest_miss: self.retries.iter().map(miss).fold(0.0, f64::max),
             overrides: self.overrides,
         }
+    }
+
+    /// See [`Job::insists`].
+    pub(crate) fn insists(&self) -> bool {
+        self.digits == Digits::Forgone && self.has_hierarchy()
     }
 
     pub(crate) fn algorithm(&self) -> &'static dyn Algorithm {

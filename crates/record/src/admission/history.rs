@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::decision::{Decision, Place};
+use super::turns::Turns;
 use super::{Damaged, Node, Queue, Running, Want};
 use crate::record::{DatasetId, FitId, MemberId, RunId};
 
@@ -26,12 +27,15 @@ const PREPARATION: Duration = Duration::from_secs(15);
 /// A run whose members lack room for a lost one's work waits this long for another node, or a quarter of its forecast if that is
 /// shorter. If they run out of memory, it starts again.
 const VACANCY: Duration = Duration::from_secs(15);
+/// One that repeated losses have left with one member waits at least this long. A new leader hears of the others in that time.
+const VACANCY_BESIDE_ONE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct History {
     fits: BTreeMap<FitId, Seen>,
     warm: HashMap<MemberId, Warmth>,
     preparations: BTreeMap<Place, Preparation>,
+    turns: Turns,
     /// What fits that search for their starting points will want, and when their drivers last said so.
     claims: BTreeMap<FitId, (Want, Instant)>,
     /// Since when each run has had a vacant place.
@@ -120,6 +124,7 @@ impl History {
                 Seen { queue, ended, busy_since, resting_since: None, patience, is_looping },
             );
         }
+        self.turns.follow(queues, now);
         for (fit, mut seen) in before {
             let since = *seen.resting_since.get_or_insert(now);
             if now - since < REST.max((since - seen.busy_since) / BUSY_FOR_EACH_REST) && is_open(fit) {
@@ -147,7 +152,8 @@ impl History {
         self.vacancies.retain(|&run, _| runs.iter().any(|it| it.tenant.run == run));
         for run in runs {
             let since = *self.vacancies.entry(run.tenant.run).or_insert(now);
-            run.is_patient = now - since < VACANCY.min(Duration::from_millis(run.share()) / 4);
+            let least = if run.hangs_by_one() { VACANCY_BESIDE_ONE } else { Duration::ZERO };
+            run.is_patient = now - since < (Duration::from_millis(run.share()) / 4).clamp(least, VACANCY);
         }
     }
 
@@ -168,12 +174,15 @@ impl History {
         }
     }
 
-    /// Fills in the datasets and the overdue preparations of each node, and forgets the nodes that have gone.
+    /// Fills in the datasets of each node and its runs that may give way, and forgets the nodes that have gone.
     pub fn warm(&mut self, nodes: &mut [Node]) {
         let mut before = std::mem::take(&mut self.warm);
         let overdue =
             BTreeSet::from_iter(self.preparations.values().filter(|it| it.is_overdue).map(|it| it.run));
+        let yielding = self.turns.yielding();
         for node in nodes {
+            node.yielding =
+                node.runs.iter().filter_map(|it| Some((it.run, *yielding.get(&it.run)?))).collect();
             node.overdue = node.preparing.iter().copied().filter(|run| overdue.contains(run)).collect();
             let warmth = before.remove(&node.peer.id).unwrap_or_default();
             (node.datasets, node.last_tenant) =
@@ -182,9 +191,12 @@ impl History {
         }
     }
 
-    /// Notes where evaluations are about to start.
+    /// Notes where evaluations are about to start, and which runs are recalled.
     pub fn note(&mut self, decisions: &[Decision]) {
         for decision in decisions {
+            if let &Decision::Recall(run) = decision {
+                self.turns.note_recall(run);
+            }
             let Decision::Start { place: (fit, _), gang, memory, .. } = decision else { continue };
             let Some(Seen { queue, .. }) = self.fits.get_mut(fit) else { continue };
             queue.last_gang.clone_from(gang);
