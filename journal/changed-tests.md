@@ -337,3 +337,6 @@ The case then waited for that node through 300 long evaluations, which filled al
 | `test_unused_columns_take_no_memory` | Stricter: the shell has 100 MB again. It sends five parts at once where it sent eight, and grew by 75 to 81 MB in five runs. The cost on a fast network was not measured |
 | ten rows of `test_rasters.py`; `ordered_categories_are_compared_as_text` | Stricter: they demand the answer where a refusal passed |
 | `a_nodata_that_looks_like_data_is_fitted`, `a_rounded_mean_without_a_name_is_fitted` | Their inputs are now refused, and moved to cases of their own. Each has a new input that a sound one equals, and is still expected to fail |
+
+Three tests asserted the warning that stood in for a right answer: `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` and `test_so_it_is_in_a_stored_dataset` in `test_maps.py`, and
+`test_a_site_that_may_leak_into_its_own_predictions_is_announced` in `test_effects.py`. The same inputs must now give the right numbers and no warning. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend.
