@@ -33,13 +33,16 @@ uses_of_marks <- function(marks) {
 read_data <- function(data, uses, ..., formulas = list()) {
   wanted <- wanted_of_data(uses)
   dated <- character()
-  data <- read_columns(data, wanted, ..., finish = function(column, found, name) {
+  read <- read_columns(data, wanted, ..., finish = function(column, found, name) {
     own <- wanted[[name]]$uses
+    if (isTRUE(found[["padded"]]) && "operand" %in% own && needs_its_zeros(name, own, formulas)) {
+      return(read_data(data[name], stats::setNames("text", name))[[1]])
+    }
     if ("operand" %in% own) refuse_several_offsets(column, name)
     if ("operand" %in% own && is.character(column) && isTRUE(found[["dated"]])) dated <<- c(dated, name)
     as_declared(of_data(column, found, own), found, own, name)
   })
-  with_meant_dates(data, dated, formulas)
+  with_meant_dates(read, dated, formulas)
 }
 
 wanted_of_data <- function(uses) {

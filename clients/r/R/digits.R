@@ -1,4 +1,4 @@
-# Long integers, such as serial numbers. Doubles lose their last digits from 2^53 on, and R spells only 15.
+# Serial numbers and codes. Doubles lose their leading zeros, and their last digits from 2^53 on. R spells only 15.
 
 # The calls whose result changes with a number's last digit, and those that spell it.
 TAKES_DIGITS <- c("%%", "%/%", "==", "!=", "%in%", "match", "sprintf", "format", "formatC", "joint_label")
@@ -15,6 +15,20 @@ refuse_lost_digits <- function(expression, data, outside) {
   # The hours of a count of nanoseconds do not depend on its last digits.
   if (is_call_to(expression, c("%%", "%/%")) && isTRUE(all(values[[2]] >= 1e9))) return()
   Map(refuse_rounded, values, lapply(arguments, deparse1), is_call_to(expression, SPELLS))
+}
+
+# Whether formulas take a file's column of codes such as 01 for text, as `substr(code, 1, 2)` and `code == "01"` do.
+needs_its_zeros <- function(name, uses, formulas) {
+  has_padded <- function(it) if (is.call(it)) any(vapply(it, has_padded, NA)) else is.character(it) && grepl("^0.", it)
+  takes_text <- function(call) {
+    is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) ||
+      is_call_to(call, c("==", "!=", "%in%", "match")) && has_padded(call)
+  }
+  calls <- unlist(lapply(formulas, calls_on, name = name))
+  are_of_text <- vapply(calls, takes_text, NA)
+  if (!any(are_of_text)) return(FALSE)
+  if (all(uses %in% c("operand", LABELS), are_of_text | vapply(calls, is_call_to, NA, MAKES_LABELS))) return(TRUE)
+  invalid("`", name, "` has leading zeros, and is used both as text and as numbers; make one a column of its own")
 }
 
 refuse_rounded <- function(numbers, name, is_spelt = FALSE) {

@@ -18,6 +18,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
     foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header))))
   })
+  check_layer_of_points(data, reading[["table"]])
   source$frame[intersect(names(fitted[["constants"]]), names(source$frame))] <- NULL
   marks <- with_clock(marks, names(source$frame))
   located <- locate(source, coords, geographic, crs, formula, marks)

@@ -75,6 +75,13 @@ layer_of_points <- function(path) {
   c(chosen, names, layers$name)[1]
 }
 
+# Refuses measurements in a GeoPackage that lacks the named layer. New sites may have inherited that name.
+check_layer_of_points <- function(data, table) {
+  if (!length(table) || !is.character(data) || !identical(ending(data), "gpkg")) return()
+  names <- sf::st_layers(data)$name
+  if (!table %in% names) invalid(data, " has no layer ", table, ", only ", toString(names), "; name one that it has")
+}
+
 # A file's columns that are `expected` under names in another case get those names.
 respelt <- function(data, expected) {
   if (!length(names(data)) || all(expected %in% names(data))) return(data)

@@ -80,6 +80,8 @@ pub struct Census<'a> {
     pub are_whole: bool,
     /// Whether any is written as an integer that a double cannot hold.
     pub has_long_serial: bool,
+    /// Whether any integer is written with a leading zero, as codes are.
+    pub is_padded: bool,
     /// By decimal mark.
     pub tallies: [Tally; 2],
     /// The first number that the marks read differently, and how many they do.
@@ -123,6 +125,7 @@ impl<'a> Census<'a> {
             first_number: None,
             are_whole: true,
             has_long_serial: false,
+            is_padded: false,
             tallies: Default::default(),
             ambiguous: None,
             ambiguities: 0,
@@ -234,6 +237,8 @@ impl<'a> Census<'a> {
             }
             _ => false,
         };
+        self.is_padded |=
+            is_integer && matches!(cell, Cell::Text(text) if text.len() > 1 && text.starts_with('0'));
         self.are_whole &= is_integer && number.abs() < 1e15;
         self.has_long_serial |= number.abs() >= 1e15
             && matches!(cell, Cell::Text(text) | Cell::Stored(text) if !text.contains(['e', 'E', 'n', 'N']));

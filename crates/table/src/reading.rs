@@ -380,9 +380,9 @@ pub struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    /// Whether a column holds numbers, of which some were written with more digits before the point than a double keeps.
-    pub(crate) fn has_long_numbers(&self, column: usize) -> bool {
-        matches!(self.columns[column], Holds::Numbers { .. }) && self.censuses[column].has_long_serial
+    /// The census of a column, if that holds numbers.
+    pub(crate) fn of_numbers(&self, column: usize) -> Option<&Census<'_>> {
+        matches!(self.columns[column], Holds::Numbers { .. }).then(|| &self.censuses[column])
     }
 
     /// The second pass. It hands over the wanted columns, a few thousand rows at a time.

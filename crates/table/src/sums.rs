@@ -16,6 +16,8 @@ const ROUNDING: f64 = 2e-7;
 const GRID_SLACK: f64 = 0.02;
 /// The least chance that a site is midway between the outermost ones, as a source amid rings is by design.
 const CENTRAL: f64 = 0.1;
+/// Sites on evenly turned spokes vary alike along both axes, within this share. Their middle is central by design too.
+const STAR_SLACK: f64 = 0.005;
 /// So many first rows may sum up those below them: a grand total, and the first group's.
 const HEADS: usize = 2;
 /// Any row of a run has its chance to agree. One that sums up all the rest of its file counts as one of so many.
@@ -30,6 +32,9 @@ const SCALES: [f64; 4] = [1.0, 10.0, 100.0, 1000.0];
 struct Run {
     count: f64,
     sum: f64,
+    /// The first, and the sum of the squares of the differences from it.
+    first: f64,
+    squares: f64,
     least: f64,
     most: f64,
     last: f64,
@@ -43,6 +48,8 @@ impl Run {
     const EMPTY: Self = Self {
         count: 0.0,
         sum: 0.0,
+        first: 0.0,
+        squares: 0.0,
         least: f64::INFINITY,
         most: f64::NEG_INFINITY,
         last: f64::INFINITY,
@@ -52,6 +59,8 @@ impl Run {
 
     fn add(&mut self, number: f64) {
         if number.is_finite() {
+            self.first = if self.count == 0.0 { number } else { self.first };
+            self.squares += (number - self.first).powi(2);
             (self.count, self.sum) = (self.count + 1.0, self.sum + number);
             (self.least, self.most) = (self.least.min(number), self.most.max(number));
             if self.count <= SAMPLE {
@@ -67,6 +76,10 @@ impl Run {
 
     fn distance(&self, number: f64) -> f64 {
         (number - self.sum / self.count).abs()
+    }
+
+    fn variance(&self) -> f64 {
+        self.squares / self.count - self.distance(self.first).powi(2)
     }
 
     fn is_far_from(&self, number: f64) -> bool {
@@ -120,6 +133,8 @@ fn sums_up(row: &[f64], others: &[Run], tries: f64) -> bool {
     let chance = |column: usize| others[column].chance_of(row[column]);
     let Some(of_site) = chance(0).and_then(|x| Some(x * chance(1)?)) else { return false };
     let is_far = (0..2).all(|axis| others[axis].is_far_from(row[axis]));
+    let is_star = (others[0].variance() / others[1].variance() - 1.0).abs() <= STAR_SLACK;
+    let of_site = if is_star && !is_far { of_site.max(CENTRAL * CENTRAL) } else { of_site };
     // Only a site may be round by design.
     let of_value = |column: usize| Some(chance(column)? * others[column].share_as_coarse(row[column]));
     match (2..row.len()).filter_map(of_value).reduce(f64::min) {

@@ -74,6 +74,8 @@ struct Described<'a> {
     categories: Option<Vec<String>>,
     /// Whether its doubles may have lost the last digits of integers.
     long: bool,
+    /// Whether they have lost leading zeros.
+    padded: bool,
     /// Whether its labels are all dates.
     dated: bool,
     /// Whether its doubles are left out, because they are those that the client sent.
@@ -145,14 +147,16 @@ pub fn answer(
         let (values, spelt_as) = levels.and_then(values).unzip();
         let dated = levels.is_some_and(|it| it.are_dates(&table.options));
         let categories = levels.map_or(Ok(None), |it| table.categories(place, &it.spellings))?;
-        let (declared, long) =
-            (table.declared[place], reading.as_ref().is_some_and(|it| it.has_long_numbers(nth)));
+        let numbers = reading.as_ref().and_then(|it| it.of_numbers(nth));
+        let (long, padded) = numbers.map_or((false, false), |it| (it.has_long_serial, it.is_padded));
+        let declared = table.declared[place];
         columns.push(Described {
             holds,
             storage,
             declared,
             categories,
             long,
+            padded,
             dated,
             unchanged,
             values,

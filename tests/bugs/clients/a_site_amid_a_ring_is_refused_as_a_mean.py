@@ -27,6 +27,7 @@ def refusals(layout, offset):
 LAYOUTS = {
     "a source and six rings": lambda centre: np.vstack([centre, rings(8, [100, 250, 500, 1000, 2000, 5000])]),
     "30 days of a station amid five": lambda centre: np.vstack([centre, rings(5, [1000])] * 30),
+    "three spokes and their hub": lambda centre: np.vstack([rings(3, np.arange(1, 9) * (700 + 190j)), centre]),
     "a grid and its centre": lambda centre: np.vstack([np.mgrid[-450:451:100, -450:451:100].reshape(2, -1).T, centre]),
 }
 accept_refusals("holds the sums or the means")

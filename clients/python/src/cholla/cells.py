@@ -70,12 +70,12 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any
             clocks.check_has_one(column)
         if Use.OPERAND in use and found.get("long") and source.file:
             column = _with_all_digits(column, _read(source, [{"name": column.name, "uses": {Use.VERBATIM}}], {})[0][1])
+        if use & {Use.OPERAND, Use.EVIDENT} and found.get("whole") and found["storage"] in ("untyped", "exact") and is_float_dtype(column):
+            column = _integers(column)
         if found.get("storage") == "untyped":
             notation = found["spelt_as"]
             if notation == "integers" or (Use.OPERAND in use and notation == "truths") or (Use.NAMED_LEVELS in use and notation == "numbers"):
                 column = _values(column, found)
-            elif use & {Use.OPERAND, Use.EVIDENT} and found.get("whole"):
-                column = _integers(column)
             elif Use.FACTOR in use and found["holds"] == "labels":
                 column = column.astype(pd.CategoricalDtype(found["spellings"]))
         if found.get("declared") in ("categories", "ordered") and found["holds"] == "labels":

@@ -13,11 +13,11 @@ SEVERAL_OFFSETS = "Etc/Universal"
 
 
 def as_written(moments: "pd.Series[Any]", found: Any) -> "pd.Series[Any]":
-    """Moments in the zone that the cluster has `found` by its name or by their offsets. Those in UTC get none."""
+    """Moments in the zone that the cluster has `found` by its name or by their offsets. Text in UTC gets none."""
     least, most = found.get("offsets") or (0, 0)
     if name := found.get("zone"):
         zone = name if name in available_timezones() else SEVERAL_OFFSETS
-    elif least == most == 0:
+    elif least == most == 0 and not (found.get("zoned") and found.get("declared")):
         return moments
     else:
         zone = timezone(timedelta(seconds=least)) if least == most else SEVERAL_OFFSETS

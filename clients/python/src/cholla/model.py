@@ -161,6 +161,7 @@ class Model:
             raise errors.InvalidInput("give the two pollutants as a list in `value`, and drop `bivariate`")
         else:
             source = sources.read(data, Reader(cluster, options), [*names_in("value" if value is None else value), *expected])
+        sources.check_layer(data, options.get("table"))
         if isinstance(value, str) and "~" in value and value not in source.frame:
             value, effects = split(value, effects)
         terms = choose_terms(pollutants.header(source, pair, listed) if pair else source, value, covariates, intercept)

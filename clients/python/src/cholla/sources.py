@@ -104,6 +104,13 @@ def read(data: Table, reader: Reader = Reader(), expected: Iterable[Any] = ()) -
     return replace(_held(data), reader=reader)
 
 
+def check_layer(data: Table, table: str | None) -> None:
+    """Refuses measurements in a GeoPackage that lacks the named layer. New sites may have inherited that name."""
+    if table is not None and isinstance(data, str | PathLike) and Path(data).suffix.lower() == ".gpkg":
+        if table not in (names := extras.geographic("geopandas").list_layers(data)["name"].tolist()):
+            raise InvalidInput(f"{data} has no layer {table!r}, only {names}; name one that it has")
+
+
 def _held(data: Any) -> Source:
     if extras.belongs_to(data, "xarray"):
         return _cells(data)
@@ -126,7 +133,8 @@ def _held(data: Any) -> Source:
 def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) -> Source:
     ending = ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower()
     several = [] if ending in decoding.ENDINGS else walk.named_by(path)
-    names = [as_text(name) for name in expected if name is not None]
+    given = {as_text(name): name for name in expected if name is not None}
+    names = list(given)
     paths = several or [expanduser(path)]
     match ending:
         case _ if ending in PARQUET and files.has_geometry(paths[0]):
@@ -142,8 +150,10 @@ def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) ->
             return _held(_respelt(data, reader, names) if ending in decoding.POINTS else data)
     file = File(files.contents_of(paths), names, list(map(as_text, several)))
     found = reader.header(file)
-    declared = dict(zip(found["header"], found.get("declared", ()), strict=False))
-    return Source(pd.DataFrame(columns=found["header"]), file=file, undecoded=found["undecoded"], declared=declared)
+    # pandas may name columns by numbers.
+    header = [given.get(name, name) for name in found["header"]]
+    declared = dict(zip(header, found.get("declared", ()), strict=False))
+    return Source(pd.DataFrame(columns=header), file=file, undecoded=found["undecoded"], declared=declared)
 
 
 def _respelt(frame: pd.DataFrame, reader: Reader, expected: list[str]) -> pd.DataFrame:

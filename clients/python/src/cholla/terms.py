@@ -3,6 +3,7 @@
 import ast
 import builtins
 import itertools
+import keyword
 import re
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -23,6 +24,7 @@ from .table import numeric
 UNKNOWN_LEVEL = "a factor has a value that is not among its levels in the data"
 # A string, or a column's name in backticks.
 QUOTED = r"""("[^"]*"|'[^']*')|`([^`]*)`"""
+WORDS_OF_EXPRESSIONS = {"and", "or", "not", "in", "is", "if", "else", "for", "lambda", "True", "False", "None"}
 
 
 class Columns:
@@ -76,6 +78,7 @@ class Formula:
         dotted = {name for name in columns if "." in name and name.partition(".")[0] not in [*columns, "np", ""]}
         text = re.sub(rf"{QUOTED}|(?<![\w.])[^\W\d][\w.]*", lambda it: f"`{it[0]}`" if it[0] in dotted else it[0], text)
         try:
+            text = _without_keywords(text, columns)
             # A dot stands for the columns that have a name, and that the response is not made of.
             response = getattr(formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": ["_"]}), "lhs", None)
             taken = {"", *(name for name, _ in (_uses(response) if isinstance(response, formulaic.SimpleFormula) else ()))}
@@ -154,6 +157,15 @@ def names_in(text: Any) -> list[Any]:
     if not isinstance(text, str) or "~" not in text:
         return [text]
     return [it[2] or it[0] for it in re.finditer(rf"{QUOTED}|[^\W\d][\w.]*+(?!\s*\()", text) if not it[1]]
+
+
+def _without_keywords(text: str, columns: Sequence[str]) -> str:
+    """Within a call, Python would take a column such as `yield` for its own word."""
+    words = set(columns) & set(keyword.kwlist) - WORDS_OF_EXPRESSIONS
+    for call in [it.token for it in tokenize(text) if it.kind.value == "python"] if words else []:
+        quoted = re.sub(rf"{QUOTED}|(?<![\w.])\w+", lambda it: f"Q({name!r})" if (name := it[2] or it[0]) in words else it[0], call)
+        text = text.replace(call, quoted)
+    return text
 
 
 def _uses(side: Any) -> Iterator[tuple[str, Use]]:
@@ -303,6 +315,9 @@ def _materializer(terms: Any, frame: pd.DataFrame) -> Any:
     aliases = {name: f"_{name.encode().hex()}" for name, it in plain.items() if list(plain.values()).count(it) > 1}
     frame = frame.drop(columns=list(set(plain.values()) - used), errors="ignore").assign(**{it: frame[name] for name, it in aliases.items()})
     materializer = PandasMaterializer(frame.reset_index(drop=True), context={})
+    # NumPy's text is a factor too.
+    is_factor = materializer._is_categorical
+    materializer._is_categorical = lambda it: (isinstance(it, np.ndarray) and it.dtype.kind == "U") or is_factor(it)
     if aliases:
         evaluate = materializer._evaluate
         materializer._evaluate = lambda text, *rest: evaluate(re.sub(QUOTED, lambda it: aliases.get(it[2], it[0]), text), *rest)

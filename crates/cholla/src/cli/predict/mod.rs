@@ -7,6 +7,7 @@ mod places;
 mod polygons;
 mod regions;
 pub mod request;
+mod spacing;
 
 use std::io::{self, Write};
 use std::path::PathBuf;

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use table::Clock;
 
 use super::lattice::{Lattice, SLACK, distinct};
+use super::spacing;
 use crate::cli::data::Data;
 use crate::cli::invalid;
 use crate::cli::output::{count, note};
@@ -58,10 +59,21 @@ impl Period {
         let (first, last) =
             (data.time_of(ends.0).map_err(in_period)?, data.time_of(ends.1).map_err(in_period)?);
         let midnight = data.midnight_after(ends.1).map_err(in_period)?;
-        let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
+        let [x, y] = if data.dataset.is_geographic() { ["lon", "lat"] } else { ["x", "y"] };
+        let mut rows = data.dataset.columns(&[x, y, TIME].map(String::from)).map_err(invalid)?;
+        let own = distinct(&rows[2]);
         let shown = own.iter().map(|&time| data.shown_at(time)).collect::<Option<Vec<_>>>();
         let step = &step.map(|step| unrounded(step, data.clock().is_some()));
-        let times = match shown.filter(|shown| follows_the_clock(&own, shown, *step)) {
+        let shown = shown.filter(|shown| follows_the_clock(&own, shown, *step));
+        if shown.is_some() {
+            rows[2].iter_mut().for_each(|time| *time = data.shown_at(*time).unwrap_or(*time));
+        }
+        if step.is_none()
+            && let Some(doubt) = spacing::doubt([&rows[0], &rows[1], &rows[2]], data.clock().is_some())
+        {
+            return Err(invalid(format!("{doubt}; give --step")));
+        }
+        let times = match shown {
             None => {
                 let times = times_within((first, last, midnight), *step, &own)?;
                 let change = data.offset_of(ends.0)?.zip(data.offset_of(ends.1)?).map_or(0, |(a, b)| a - b);
@@ -94,6 +106,16 @@ impl Period {
                 times
             }
         };
+        let is_new = |time: &f64| !own.contains(time);
+        if step.is_none()
+            && data.clock().is_some()
+            && spacing::may_be_months(&own)
+            && times.iter().any(is_new)
+        {
+            return Err(invalid(
+                "the data's times may be months apart, which differ in length; give --step, or list the times in the file for --at",
+            ));
+        }
         note(format_args!("The period has {}", count(times.len() as u64, "time")));
         Ok(Some(Self { times: data.at_times(&times)? }))
     }
