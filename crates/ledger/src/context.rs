@@ -49,6 +49,9 @@ struct Greeting {
     directory: Directory,
     /// The recovery that the sender refuses.
     refused: Option<Lineage>,
+    /// In an answer: the sender has a leader, and has not followed the caller into its recovery.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    works_on: bool,
 }
 
 /// What the rest of a node asks of it while it leads.
@@ -145,7 +148,7 @@ impl Context {
 
     fn greeting(&self) -> Greeting {
         let directory = self.directory.borrow().clone();
-        Greeting { from: self.address, directory, refused: self.dissent.refused() }
+        Greeting { from: self.address, directory, refused: self.dissent.refused(), works_on: false }
     }
 
     /// Whether a leader has lately answered this node's heartbeat.
@@ -155,7 +158,9 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
-        if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
+        if theirs.works_on {
+            self.turn_back_to(&theirs.directory);
+        } else if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
             && !self.leaves_it_to_the_voters(&theirs.directory)
         {
             self.learn(&theirs.directory);
@@ -164,14 +169,29 @@ impl Context {
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
     }
 
-    /// A node without a vote does not leave a living leader for a rival recovery, which that leader may yet refuse.
+    /// A node without a vote does not leave a living leader for a recovery that the leader may yet stop, or for a rival.
     fn leaves_it_to_the_voters(&self, theirs: &Directory) -> bool {
         let is_led = self.is_led();
         let ours = self.directory.borrow();
-        let is_rival = |(ours, theirs): (Lineage, Lineage)| ours != theirs && !theirs.descends_from(ours);
+        let is_in_doubt =
+            |(own, new): (Lineage, Lineage)| own < new && (theirs.is_unused() || !new.descends_from(own));
         is_led
             && !ours.voters.contains(&self.address)
-            && ours.lineage.zip(theirs.lineage).is_some_and(is_rival)
+            && ours.lineage.zip(theirs.lineage).is_some_and(is_in_doubt)
+    }
+
+    /// A node that has only heard of a recovery, which has had no leader, returns to a cluster that `works_on`.
+    fn turn_back_to(&self, works_on: &Directory) {
+        let store = self.store.lock().clone();
+        if store.is_some_and(|store| store.contents().last_log_id().is_none()) {
+            self.directory.send_if_modified(|ours| {
+                let turns = ours.is_unused() && works_on.gives_way_to(ours);
+                if turns {
+                    ours.clone_from(works_on);
+                }
+                turns
+            });
+        }
     }
 
     /// Whether this node can neither work nor vote: its ledger's disk has stopped answering, or it [is muffled](Self::is_muffled).
@@ -213,6 +233,10 @@ impl Context {
                 }
             }
         })?;
+        if reply.is_empty() && self.directory.borrow().is_a_new_recovery() {
+            let why = "it cannot read this recovery; if it runs an earlier release, upgrade it".into();
+            self.note_refusal(crate::Error::Refused { node: to, why });
+        }
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         let answer = self.meet(&theirs).then_some(answer).flatten();
@@ -282,7 +306,8 @@ impl Context {
                 let is_welcome = context.meet(&theirs);
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
-                let ours = context.greeting();
+                let mut ours = context.greeting();
+                ours.works_on = ours.directory.gives_way_to(&theirs.directory) && context.is_led();
                 let unchanged = lineage.is_none() || lineage == ours.directory.lineage;
                 encode(&(ours, answer.filter(|_| unchanged)))
             }

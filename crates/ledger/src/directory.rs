@@ -37,6 +37,9 @@ pub struct Lineage {
     /// The draws of the recoveries before the last, latest first. Unknown before format 20.
     #[serde(default, skip_serializing_if = "is_default")]
     draws_before: [Option<u32>; 4],
+    /// How much of the log that the first recovery kept was known to be committed. The rest may be a deposed leader's.
+    #[serde(default, skip_serializing_if = "is_default")]
+    first_committed: Option<u64>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -55,6 +58,7 @@ impl Lineage {
             kept_before: Default::default(),
             first_index: 0,
             draws_before: Default::default(),
+            first_committed: None,
         }
     }
 
@@ -68,6 +72,11 @@ impl Lineage {
 
     pub fn beginning_at(self, first_index: u64) -> Self {
         Self { first_index, ..self }
+    }
+
+    /// For a log that is about to be recovered.
+    pub fn committed_up_to(self, index: u64) -> Self {
+        if self.recoveries == 0 { Self { first_committed: Some(index), ..self } } else { self }
     }
 
     /// The lineage after a forced recovery, which replaces this one.
@@ -155,11 +164,10 @@ impl Lineage {
 
     /// Whether the log up to a `position` is sure to be a part of this history.
     pub fn includes(self, position: Position) -> bool {
-        let kept = |back: usize| Some([self.kept].iter().chain(&self.kept_before).nth(back)?.as_ref()?.index);
-        match self.recoveries.checked_sub(position.recoveries).map(|missed| missed as usize) {
+        match self.recoveries.checked_sub(position.recoveries) {
             Some(0) => position == self.position(position.index),
             // An earlier recovery may have been a rival of ours, and not every release has noted which were.
-            Some(missed) => position.recoveries == 0 && Some(position.index) <= kept(missed - 1),
+            Some(_) => position.recoveries == 0 && Some(position.index) <= self.first_committed,
             None => false,
         }
     }
@@ -188,6 +196,11 @@ impl Directory {
     /// Whether no leader is known to have committed anything in this lineage.
     pub fn is_unused(&self) -> bool {
         self.lineage.is_some_and(|lineage| self.witnessed.max(self.as_of) <= lineage.first_index)
+    }
+
+    /// Whether it is of a recovery that has had no leader yet.
+    pub fn is_a_new_recovery(&self) -> bool {
+        self.is_unused() && self.lineage.is_some_and(|lineage| lineage.recoveries > 0)
     }
 
     /// Whether the other's lineage replaces this one.

@@ -10,13 +10,13 @@ fn recovered(lineage: Lineage, kept: u64) -> Lineage {
 }
 
 #[test]
-fn a_history_includes_only_what_each_recovery_kept() {
+fn a_history_includes_only_what_was_committed_and_kept() {
     let first = Lineage::new(ClusterId(1));
-    let (second, rival) = (recovered(first, 10), recovered(first, 7));
+    let (second, rival) = (recovered(first.committed_up_to(10), 12), recovered(first, 7));
     let third = recovered(second, 20);
     assert!([first.position(10), third.position(99)].iter().all(|&it| third.includes(it)));
     assert!(
-        [first.position(11), second.position(21), rival.position(9), recovered(first, 10).position(15)]
+        [first.position(11), second.position(21), rival.position(9), recovered(first, 12).position(15)]
             .iter()
             .all(|&it| !third.includes(it))
     );

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use record::DiskId;
 use tokio::task::spawn_blocking;
 
+use super::aside::set_aside_if_truncated;
 use super::founding::{begin_history, offline, replay, restart_history};
 use super::store::Store;
 use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
@@ -34,7 +35,7 @@ impl Folder {
             // A node that is started too soon must leave no file in the way of `cholla init`.
             decide(launch, &Holding::Nothing).map_err(io::Error::other)?;
         }
-        Store::set_aside_if_truncated(dir);
+        set_aside_if_truncated(dir);
         let (holding, store) = match open_store(dir).await {
             Ok(store) => (holding(dir, &store), Some(store)),
             Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {

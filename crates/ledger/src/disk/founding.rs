@@ -10,10 +10,10 @@ use std::{fs, io};
 
 use openraft::EntryPayload;
 
-use super::archive;
 use super::folder::holding;
 use super::machine::Applied;
 use super::store::{Store, Write};
+use super::{archive, aside};
 use crate::clock::time_of_day;
 use crate::directory::{Directory, Lineage};
 use crate::identity::{ClusterId, Holding};
@@ -93,11 +93,12 @@ pub fn force_recovery(dir: impl AsRef<Path>, voters: &[SocketAddr]) -> io::Resul
     })?;
     // The recovery that this folder gave way to may have been lost before it handed its log on.
     let was_set_aside =
-        latest_known.filter(|_| !has_log).map_or(Ok(false), |it| Store::take_back(dir, it))?;
+        latest_known.filter(|_| !has_log).map_or(Ok(false), |it| aside::take_back(dir, it))?;
     offline(dir, async move |store| {
         let (mut applied, lineage) = replay(store)?;
         // An earlier release's recovery took no writes until a second node had joined.
         let has_worked = !store.contents().is_unused() && applied.state.takes_writes();
+        let lineage = lineage.committed_up_to(store.contents().committed);
         let lineage = match has_worked {
             true => lineage.recovered(applied.last, time_of_day()),
             false => lineage.recovered_again(applied.last, time_of_day()),

@@ -2,6 +2,7 @@
 //! Nothing here calls another node.
 
 pub mod archive;
+pub mod aside;
 mod checked;
 pub mod draft;
 pub mod folder;

@@ -23,17 +23,15 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use twox_hash::XxHash3_64;
 
+use super::aside::{DAMAGED, set_aside};
 use super::checked::CheckedFile;
 use super::origin::Origin;
 use super::pulse::Pulse;
-use super::reserve::{Gauge, Reserve};
+use super::reserve::{Gauge, Reserve, is_lack_of_room};
 use crate::directory::{Directory, Lineage};
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
 pub const FILE: &str = "ledger.redb";
-/// A file that cannot be used is renamed, never deleted: it may hold the last copy of something.
-const DAMAGED: &str = "ledger.damaged";
-const SUPERSEDED: &str = "ledger.superseded";
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const FENCES: TableDefinition<&[u8], Raising> = TableDefinition::new("fences");
@@ -69,7 +67,7 @@ pub struct Contents {
     pub snapshot_checksum: u64,
     /// With their lengths in the file.
     pub pages: BTreeMap<PageId, usize>,
-    /// The last index that Raft knows to be committed. It goes into the directory with the next entries, for no sync of its own.
+    /// The last index of this log that Raft knows to be committed. It is written with the next entries, for no sync of its own.
     pub committed: u64,
 }
 
@@ -86,6 +84,7 @@ pub enum Write {
     /// Does nothing if the fence has been raised again since.
     Lift(SocketAddr, Raising),
     Append(Vec<Entry>),
+    Committed(u64),
     TruncateFrom(u64),
     Purge(LogId),
     Snapshot(SnapshotMeta, Bytes),
@@ -164,6 +163,7 @@ impl Contents {
                 return self.fences.get(&voter) == Some(&raising) && self.fences.remove(&voter).is_some();
             }
             Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
+            Write::Committed(index) => self.committed = index,
             Write::Page(id, packed) => drop(self.pages.insert(id, packed.len())),
             Write::DropPages(ids) => ids.iter().for_each(|id| _ = self.pages.remove(id)),
             Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
@@ -185,11 +185,21 @@ impl Store {
     /// Opens the folder's file, setting it aside and starting a blank one if it is damaged. Blocks.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (path, pulse) = (dir.join(FILE), Pulse::default());
-        let (database, contents) = match load(&path, &pulse) {
+        // A file that could not be made, as on a full disk, must not pass for a damaged one later.
+        let create = || {
+            load(&path, &pulse).inspect_err(|error| {
+                if is_lack_of_room(error) {
+                    drop(fs::remove_file(&path));
+                }
+            })
+        };
+        let is_written =
+            path.metadata().map_or_else(|it| it.kind() != io::ErrorKind::NotFound, |it| it.len() > 0);
+        let (database, contents) = match if is_written { load(&path, &pulse) } else { create() } {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(%error, "the ledger's file is damaged; it is set aside as {DAMAGED}");
                 set_aside(dir, DAMAGED)?;
-                load(&path, &pulse)?
+                create()?
             }
             loaded => loaded?,
         };
@@ -245,35 +255,6 @@ impl Store {
         fs::File::create_new(dir.join(FILE)).map(drop)
     }
 
-    /// For a node's start, at which a file of no length would be taken for a new one.
-    pub fn set_aside_if_truncated(dir: &Path) {
-        if fs::metadata(dir.join(FILE)).is_ok_and(|file| file.is_file() && file.len() == 0) {
-            // If it cannot be renamed, it cannot be written either.
-            drop(set_aside(dir, DAMAGED));
-        }
-    }
-
-    /// Sets aside a closed file whose lineage has been replaced.
-    pub fn supersede(dir: &Path) -> io::Result<()> {
-        set_aside(dir, SUPERSEDED)
-    }
-
-    /// Replaces a closed file that has no log by the latest log that was [set aside](Self::supersede) for the `current`
-    /// lineage or one before it. False if there is none. Blocks.
-    pub fn take_back(dir: &Path, current: Lineage) -> io::Result<bool> {
-        let mut latest = None;
-        for file in fs::read_dir(dir)? {
-            let file = file?;
-            if file.file_name().to_string_lossy().starts_with(SUPERSEDED) {
-                let (_, contents) = load(&file.path(), &Pulse::default())?;
-                let is_earlier = |it: &Lineage| it.cluster() == current.cluster() && *it < current;
-                let place = contents.directory.lineage.filter(is_earlier).zip(contents.last_log_id());
-                latest = latest.max(place.zip(Some(file.path())));
-            }
-        }
-        latest.map_or(Ok(false), |(_, path)| fs::rename(path, dir.join(FILE)).map(|()| true))
-    }
-
     pub fn exists(dir: &Path) -> bool {
         dir.join(FILE).exists()
     }
@@ -299,11 +280,12 @@ impl Store {
     pub async fn submit(&self, mut writes: Vec<Write>, done: Done) -> io::Result<()> {
         let permit = self.jobs.reserve().await.map_err(|_| closed())?;
         let mut contents = self.contents();
-        if contents.committed > contents.directory.witnessed && matches!(writes[..], [Write::Append(_)]) {
-            writes.push(Write::Directory(Directory {
-                witnessed: contents.committed,
-                ..contents.directory.clone()
-            }));
+        if matches!(writes[..], [Write::Append(_)]) {
+            let Contents { committed, ref directory, .. } = *contents;
+            writes.push(Write::Committed(committed));
+            if committed > directory.witnessed {
+                writes.push(Write::Directory(Directory { witnessed: committed, ..directory.clone() }));
+            }
         }
         writes.retain(|write| contents.take_in(write.clone()));
         permit.send(Job::Write(writes, done));
@@ -335,16 +317,6 @@ impl Store {
     }
 }
 
-/// Gives the file this name, with a number after it if an earlier file has the name.
-fn set_aside(dir: &Path, name: &str) -> io::Result<()> {
-    let (mut place, mut number) = (dir.join(name), 1);
-    while place.exists() {
-        number += 1;
-        place = dir.join(format!("{name}.{number}"));
-    }
-    fs::rename(dir.join(FILE), place)
-}
-
 fn closed() -> io::Error {
     io::Error::other("the ledger's file is closed")
 }
@@ -355,7 +327,7 @@ pub(super) fn database_in(file: CheckedFile) -> Result<Database, redb::Error> {
 }
 
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
-fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
+pub(super) fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
         let database = database_in(CheckedFile::open(path, pulse.clone())?)?;
         upgrade(&database)?;
@@ -447,6 +419,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "origin" => contents.origin = Some(parse(value.value())?),
             "objector" => contents.objector = parse(value.value())?,
             "refused" => contents.refused = Some(parse(value.value())?),
+            "committed" => contents.committed = parse(value.value())?,
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
                 let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
@@ -546,6 +519,7 @@ pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool
             Write::Origin(origin) => ("origin", encode(&origin)),
             Write::Objector(objector) => ("objector", encode(&objector)),
             Write::Refused(recovery) => ("refused", encode(&recovery)),
+            Write::Committed(index) => ("committed", encode(&index)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => {
                 values.insert("snapshot_meta", &*encode(&meta))?;

@@ -27,6 +27,7 @@ pub use self::backup::{Inventory, LEDGER_FILE, inspect_backup, restore_backup};
 use crate::clock::Reading;
 use crate::context::Context;
 use crate::directory::{Directory, Lineage};
+use crate::disk::aside;
 use crate::disk::folder::{self, Folder};
 use crate::disk::machine::Machine;
 use crate::disk::store::{Store, Write};
@@ -136,7 +137,7 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 tracing::warn!(
                     "the cluster has gone on from another disk than this one; setting this log aside"
                 );
-                if Store::supersede(&context.dir).is_ok() {
+                if aside::supersede(&context.dir, &store).is_ok() {
                     rest = Duration::ZERO;
                 }
             } else if is_left_behind {
@@ -238,7 +239,7 @@ async fn sit_unopposed(context: &Arc<Context>, store: &Store) -> io::Result<()> 
 /// Takes the seat when called to it, and returns only when Raft has failed.
 async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     let lineage = belong(context, store).await?;
-    if lineage.recoveries() > 0 && context.directory.borrow().is_unused() {
+    if context.directory.borrow().is_a_new_recovery() {
         // A survivor that was started at the same time must be able to object, before work goes on.
         sleep(context.config.failure_timeout).await;
     }

@@ -28,13 +28,15 @@ impl Forgotten {
         let run = cluster.run(fit, "request", 5).run;
         let leader = cluster.leader();
         let others = Vec::from_iter((0..5).filter(|node| ![leader, forgetful].contains(node)));
-        others.iter().for_each(|&other| cluster.lines().set(leader, other, Line::Withholding(ANSWER)));
+        others
+            .iter()
+            .for_each(|&other| cluster.lines().set(leader, other, Line::Withholding(ANSWER.as_bytes())));
         cluster.on(leader, async |ledger| {
             let ledger = ledger.clone();
             tokio::spawn(async move { ledger.report(run, Verdict::Answer(ANSWER.into())).await });
         });
         // On a starved machine the run may be over first. The test then proves less, but must not fail.
-        within(TIMEOUT, || contains(&std::fs::read(cluster.store(forgetful)).unwrap(), ANSWER));
+        within(TIMEOUT, || contains(&std::fs::read(cluster.store(forgetful)).unwrap(), ANSWER.as_bytes()));
         sleep(TIMEOUT / 8);
         cluster.kill(&[forgetful]);
         cluster.roll_back(forgetful, &old);

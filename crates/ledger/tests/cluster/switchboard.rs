@@ -24,7 +24,7 @@ pub enum Line {
     /// Calls take this much longer.
     Slow(Duration),
     /// Breaks whenever these bytes are about to cross, as if only heartbeats were quick enough.
-    Withholding(&'static str),
+    Withholding(&'static [u8]),
 }
 
 #[derive(Default)]
@@ -79,8 +79,8 @@ pub fn secret() -> Secret {
     Secret::new(b"a secret for the tests only").unwrap()
 }
 
-pub fn contains(bytes: &[u8], text: &str) -> bool {
-    bytes.windows(text.len()).any(|window| window == text.as_bytes())
+pub fn contains(bytes: &[u8], text: &[u8]) -> bool {
+    bytes.windows(text.len()).any(|window| window == text)
 }
 
 async fn relay(near: TcpStream, hidden: SocketAddr, to: usize, wiring: Arc<Mutex<Wiring>>) -> io::Result<()> {
