@@ -62,6 +62,11 @@ pub struct Handover {
     pub heirs: Vec<Node>,
 }
 
+/// Whether a gang that began with so many `nodes` keeps spares of its tiles after these `losses`.
+pub fn calls_for_spares(losses: usize, nodes: usize) -> bool {
+    losses >= (nodes / 2).max(1)
+}
+
 /// Who owns what, as one node knows it. All nodes apply the same handovers in the same order, each in its own time.
 #[derive(Clone, Debug)]
 pub struct Ownership {
@@ -105,6 +110,15 @@ impl Ownership {
     /// The last of them.
     pub fn owner(&self, home: Home) -> Node {
         self.owners(home).last().unwrap_or(home.node)
+    }
+
+    /// The member that has all of a node's tiles, if those have never been divided.
+    pub(crate) fn sole_owner(&self, node: Node) -> Option<Node> {
+        match self.heirs[node][..] {
+            [] => Some(node),
+            [heir] => self.sole_owner(heir),
+            _ => None,
+        }
     }
 
     /// The node, and all from which it may have inherited tiles, directly or through others.

@@ -105,6 +105,7 @@ pub fn force_recovery(dir: impl AsRef<Path>, voters: &[SocketAddr]) -> io::Resul
         };
         let lineage = latest_known.into_iter().fold(lineage, Lineage::replacing);
         skip_lost_ids(&mut applied);
+        applied.state.cut_off_passing_files();
         Ok(Recovered { was_set_aside, ..restart_history(store, applied, lineage, voters).await? })
     })
 }
