@@ -15,6 +15,6 @@ We also tried to keep such a site out of the [local kriging weights](layers.md).
 **Cost.** One hash of each site in three dimensions, a few times for each attempt. Sites in the plane or on the sphere keep their order.
 
 **One case got worse.** A cube of 40,000 sites gives way to the whole factor at once. With two remote sites it used to pass for a layer, which gives up later, and was answered in 51 core-seconds.
-Now it gives way too, and only after 150 s on crowded cores. That has [been mended](bug-solids.md).
+Now it gives way too, and only after 150 s on crowded cores. That has [its own entry](bug-solids.md).
 
 **Tests.** `tests/bugs/numbers/one_wrong_height_gets_a_layer_refused.py`; `test_layers_with_wrong_heights_or_times_pass_at_once` in `tests/test_layouts.py`; those of `outline.rs` and `bisection.rs`; and a layout in `crates/likelihood/tests/stored/order.rs`, for a gang.

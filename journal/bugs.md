@@ -405,7 +405,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A rough anisotropic field was refused if two sites all but coincide (open far from the origin)](bug-rough-field-placed.md)
 - [Smooth panels with next to no nugget were refused (open for their maps)](bug-filter-without-fallback.md#still-open)
 - [An outage of a region got a large panel refused](bug-regional-outage.md)
-- [Solids gave way late, and were then refused](bug-solids.md)
+- [Solids gave way late, and were then refused (open for the hardest)](bug-solids.md)
 - [A short prediction that began as a map got no more digits](bug-short-map-without-digits.md)
 - [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
 - [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
