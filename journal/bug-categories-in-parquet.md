@@ -12,3 +12,5 @@ The order comes from the dictionary pages, and only from Arrow's C++ writer, whi
 PyArrow writes the same bytes for partitions of the text `"1"` and of the number 1, unless the table came from pandas. Such partitions are numbers, as in a CSV file.
 
 **Test.** `tests/bugs/clients/categories_of_numbers_in_parquet_become_a_trend.py`, `tests/bugs/clients/ordered_categories_are_compared_as_text.py`.
+
+Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/ordered_categories_get_another_order.py`.

@@ -6,6 +6,8 @@
 
 **Cause.** A formula gets a file's dates as text, so that it can parse or slice them.
 
-**Fix.** Where a formula only compares them with dates, or in R formats them, they become moments. Any other ranking of such text is refused unless the year comes first. Making them moments everywhere would have broken `day.str[:4]` and `as.Date(day, format)`.
+**Fix.** Where a formula only compares them with dates, or in R formats them, they become moments. Any other ranking of such text is refused unless its letters rank as the dates do. Making them moments everywhere would have broken `day.str[:4]` and `as.Date(day, format)`.
 
 **Test.** `tests/bugs/clients/a_files_dates_are_compared_as_text.py`, `tests/bugs/clients/r_computes_with_parquets_moments_as_text.py`.
+
+Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/dates_that_are_also_replicates_are_compared_as_text.py`.

@@ -9,3 +9,5 @@
 **Fix.** Python says which columns a dot stands for, and follows brackets when it looks for squares. R rewrites a formula without what it subtracts, before anything is read.
 
 **Test.** `tests/bugs/clients/a_dot_explains_the_value_by_itself.py`, `tests/bugs/clients/a_dot_means_other_things_in_python_and_r.py`, `tests/bugs/clients/python_drops_a_square_beside_a_sum.py`, `tests/bugs/clients/r_still_reads_what_a_formula_leaves_out.py`, `tests/bugs/clients/r_fails_on_crossed_comparisons.py`.
+
+Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/a_misspelt_column_is_not_taken_out_of_a_dot.py`.

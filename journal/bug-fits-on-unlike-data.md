@@ -9,3 +9,5 @@
 **Fix.** All four are refused. Python's parameters carry their units where the data tells them.
 
 **Test.** `tests/bugs/clients/a_fit_in_degrees_is_applied_to_metres.py`, `tests/bugs/clients/python_applies_a_fit_in_days_to_hours.py`, `tests/bugs/clients/r_maps_the_old_values_for_new_data.py`, `tests/bugs/clients/a_typed_nugget_beside_a_fits_is_dropped.py`.
+
+Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/python_applies_a_fit_in_degrees_to_plain_metres.py`.

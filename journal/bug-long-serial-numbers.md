@@ -9,3 +9,5 @@
 **Fix.** The reader says when a column has long integers, and Python then asks for their digits. Where only doubles from 2^53 on are left, both clients refuse labels, remainders and tests of equality. Smooth arithmetic, as with nanoseconds, goes on.
 
 **Test.** `tests/bugs/clients/long_serial_numbers_merge.py`.
+
+Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/a_column_of_molecules_cannot_be_compared_with_zero.py`.

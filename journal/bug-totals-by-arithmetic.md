@@ -20,3 +20,5 @@ A mean that is as coarse as its rows can have no fix. The open case draws random
 **Test.** `tests/bugs/clients/a_mean_with_fewer_digits_than_its_rows_is_fitted.py`, `tests/bugs/clients/a_grids_row_of_means_is_fitted.py`, `tests/bugs/clients/subtotals_before_later_rows_are_fitted.py`, `tests/bugs/clients/rows_of_min_max_and_sd_are_fitted.py`, `tests/bugs/clients/subtotals_in_other_spellings_are_fitted.py`, `tests/bugs/clients/a_row_of_sums_without_a_name_is_fitted.py`.
 
 **Cost.** The shell reads a million rows of CSV in 1.1 to 1.7 s of CPU, against 0.8 to 1.0 s at 7ef64d60, in three alternating runs on a busy machine.
+
+Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/four_names_with_total_or_mean_get_a_table_refused.py`.

@@ -159,7 +159,12 @@ as_declared <- function(column, found, uses, name) {
     if (is.null(found$categories)) invalid("`", name, "` has ordered categories, but no one order of them is stored; give the table as a frame")
     return(ordered(column, from_utf8(found$categories)))
   }
-  is_factor <- identical(found[["declared"]], "categories") && any(c("term", "evident") %in% uses) && !identical(found$storage, "text")
+  if (identical(found[["declared"]], "ordered") && "evident" %in% uses) {
+    if (is.null(found$categories)) return(factor(with_all_digits(unclass(column))))
+    # As a term, its levels are still compared with the first.
+    return(structure(ordered(column, from_utf8(found$categories)), contrasts = "contr.treatment"))
+  }
+  is_factor <- any(found[["declared"]] %in% c("categories", "ordered")) && any(c("term", "evident") %in% uses) && !identical(found$storage, "text")
   if (is_factor) factor(with_all_digits(unclass(column))) else column
 }
 

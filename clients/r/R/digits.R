@@ -1,7 +1,8 @@
 # Serial numbers and codes. Doubles lose their leading zeros, and their last digits from 2^53 on. R spells only 15.
 
+EQUALS <- c("==", "!=", "%in%", "match")
 # The calls whose result changes with a number's last digit, and those that spell it.
-TAKES_DIGITS <- c("%%", "%/%", "==", "!=", "%in%", "match", "sprintf", "format", "formatC", "joint_label")
+TAKES_DIGITS <- c("%%", "%/%", EQUALS, "sprintf", "format", "formatC", "joint_label")
 SPELLS <- c(setdiff(MAKES_LABELS, TAKES_DIGITS), "substr", "substring", "sub", "gsub", "grepl", "nchar")
 
 # Refuses an expression that would make labels, or take digits, of numbers that have lost some.
@@ -14,7 +15,11 @@ refuse_lost_digits <- function(expression, data, outside) {
   values <- lapply(arguments, value_of, list(data = data, env = outside))
   # The hours of a count of nanoseconds do not depend on its last digits.
   if (is_call_to(expression, c("%%", "%/%")) && isTRUE(all(values[[2]] >= 1e9))) return()
-  Map(refuse_rounded, values, lapply(arguments, deparse1), is_call_to(expression, SPELLS))
+  # Nor does whether they equal a number of another size.
+  if (is_call_to(expression, EQUALS)) {
+    values <- values[all(vapply(values[1:2], is_long, NA))]
+  }
+  for (it in values) refuse_rounded(it, deparse1(expression), is_call_to(expression, SPELLS))
 }
 
 # Whether formulas take a file's column of codes such as 01 for text, as `substr(code, 1, 2)` and `code == "01"` do.
@@ -22,7 +27,7 @@ needs_its_zeros <- function(name, uses, formulas) {
   has_padded <- function(it) if (is.call(it)) any(vapply(it, has_padded, NA)) else is.character(it) && grepl("^0.", it)
   takes_text <- function(call) {
     is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) ||
-      is_call_to(call, c("==", "!=", "%in%", "match")) && has_padded(call)
+      is_call_to(call, EQUALS) && has_padded(call)
   }
   calls <- unlist(lapply(formulas, calls_on, name = name))
   are_of_text <- vapply(calls, takes_text, NA)

@@ -18,6 +18,10 @@ without_subtracted <- function(formula, data) {
   in_terms <- if (length(labels(terms))) which(rowSums(attr(terms, "factors")) > 0)
   used <- c(attr(terms, "response"), attr(terms, "offset"), in_terms)
   if (all(seq_along(variables_of(terms)) %in% used)) return(formula)
+  kept <- unlist(lapply(variables_of(terms)[used], all.vars))
+  for (name in setdiff(names_sought(list(formula)), c(names(data), kept))) {
+    invalid("no column is named `", name, "`, so the formula cannot take it out")
+  }
   parts <- c(if (!attr(terms, "intercept")) 0, term_calls(terms), variables_of(terms)[attr(terms, "offset")])
   formula[[length(formula)]] <- if (length(parts)) joined_by("+", parts) else 1
   formula

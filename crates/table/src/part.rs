@@ -37,7 +37,7 @@ pub(crate) enum Declared {
     Moments,
     /// They are a factor, even if they are numbers.
     Categories,
-    /// Categories of text that rank otherwise than by the alphabet, or may do so.
+    /// Categories that may rank otherwise than their text or their numbers do.
     Ordered,
 }
 

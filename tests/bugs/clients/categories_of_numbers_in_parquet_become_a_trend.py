@@ -16,12 +16,12 @@ plots, design, findings = pd.Series([1, 2, 7] * 20), np.tile(np.eye(3), (20, 1))
 table, dense = survey(60).assign(plot=plots.astype("category")), Dense(survey(60), design=design)
 with node() as folder:
     table.to_parquet(folder / "integers.parquet")
-    table.assign(plot=(plots / 2).astype("category")).to_parquet(folder / "halves.parquet")
+    table.assign(plot=(plots / 2).astype("category")).to_parquet(folder / "halves.parquet.zst", compression="zstd")
     table.to_parquet(folder / "parted", partition_cols=["plot"])
     texts = plots.astype(str).astype(pd.ArrowDtype(pyarrow.large_string()))
     table.assign(plot=texts).to_parquet(folder / "texts", partition_cols=["plot"])
     table[:3].to_csv(folder / "new.csv")
-    for path in "halves.parquet", "texts":
+    for path in "halves.parquet.zst", "texts":
         for door, found in logliks(folder, path, "plot").items():
             findings.loglik(f"{door}, {path}", found, dense.loglik)
     for path, new, rows in ("integers.parquet", "new.csv", 3), ("parted", "integers.parquet", 60):

@@ -18,6 +18,7 @@ table, findings = survey(60).assign(height=np.arange(60.0), slope=np.sin(np.aran
 accept_refusals("makes no square")
 with node():
     assert terms("height * (height + slope)") is None
+    assert len(terms("height * (x + height:slope)")) == 5
     for formula in "(slope + height) * height", "height * (slope + height)", "height * (x + y) * height":
         findings.note(found := terms(formula), f"{formula}: {found or 'refused'}")
 

@@ -71,7 +71,10 @@ def _takes_lost_digits(function: Callable[..., Any], operands: tuple[Any, ...]) 
     # The hours of a count of nanoseconds do not depend on its last digits.
     if not (function is operator.eq or function is operator.ne or (is_division and np.all(np.abs(operands[1]) < 1e9))):
         return False
-    return any(_kind(it) == "f" and bool(((abs(it) >= 2**53) & (abs(it) < 1e20)).any()) for it in operands)
+    sides = [np.asarray(it) for it in operands]
+    long = [it.dtype.kind for it in sides if it.dtype.kind in "iuf" and ((abs(it) >= 2**53) & (abs(it) < 1e20)).any()]
+    # Nor does whether they equal a number of another size.
+    return "f" in long and (is_division or len(long) == 2)
 
 
 def _has_wrapped(found: Any, function: Callable[..., Any], operands: tuple[Any, ...], options: dict[str, Any]) -> bool:

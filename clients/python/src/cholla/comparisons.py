@@ -2,16 +2,22 @@
 
 import ast
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
+from typing import Any
+
+import pandas as pd
 
 PLAIN_MOMENT = r"\d{4}-\d\d-\d\d([ T]\d\d(:\d\d){1,2})?"
 ORDERS = (ast.Lt, ast.LtE, ast.Gt, ast.GtE)
+MIRRORED: dict[type, type] = dict(zip(ORDERS, (ast.Gt, ast.GtE, ast.Lt, ast.LtE), strict=True))
+# The methods that compare a column with each of their arguments. `between` may leave out its ends.
+METHODS = {"lt": ast.Lt, "le": ast.LtE, "gt": ast.Gt, "ge": ast.GtE, "between": ast.LtE}
 
 
 def is_ranked(name: str, trees: Sequence[ast.expr]) -> bool:
     """Whether some expression asks if a column is less or greater than something."""
-    return any(isinstance(operator, ORDERS) for operator, _ in _comparisons(name, trees))
+    return any(operator in ORDERS for operator, _ in _comparisons(name, trees))
 
 
 def is_only_compared_with_dates(name: str, trees: Sequence[ast.expr]) -> bool:
@@ -24,13 +30,31 @@ def is_only_compared_with_dates(name: str, trees: Sequence[ast.expr]) -> bool:
     return 0 < len(dates) == sum(_is_column(node, name) for tree in trees for node in ast.walk(tree))
 
 
-def _comparisons(name: str, trees: Sequence[ast.expr]) -> list[tuple[ast.cmpop, ast.expr]]:
-    """Each with its other side."""
-    nodes = [node for tree in trees for node in ast.walk(tree) if isinstance(node, ast.Compare)]
-    pairs = [pair for it in nodes for pair in zip(it.ops, pairwise([it.left, *it.comparators]), strict=True)]
-    return [
-        (operator, other) for operator, sides in pairs for own, other in (sides, sides[::-1]) if _is_column(own, name)
-    ]
+def ranks_rightly(text: "pd.Series[Any]", trees: Sequence[ast.expr]) -> bool:
+    """Whether text ranks as its dates would. That of a midnight comes after that of its bare date."""
+    shapes = set(text.dropna().drop_duplicates().str.replace(r"\d", "0", regex=True))
+    for operator, other in _comparisons(str(text.name), trees):
+        start = re.sub(r"\d", "0", str(other.value))[:10] if isinstance(other, ast.Constant) else "0000-00-00"
+        is_alike = start.startswith("0000") and all(it.startswith(start) for it in shapes)
+        if operator in ORDERS and not (
+            is_alike and (operator in (ast.Lt, ast.GtE) or set(map(len, shapes)) <= {8, 10})
+        ):
+            return False
+    return True
+
+
+def _comparisons(name: str, trees: Sequence[ast.expr]) -> Iterator[tuple[type, ast.expr]]:
+    """Each as if the column were on its left, with its other side."""
+    for node in (node for tree in trees for node in ast.walk(tree)):
+        match node:
+            case ast.Call(ast.Attribute(owner, method), arguments) if method in METHODS and _is_column(owner, name):
+                yield from ((METHODS[method], it) for it in arguments[-1:])
+            case ast.Compare(first, operators, others):
+                for operator, (left, right) in zip(map(type, operators), pairwise([first, *others]), strict=True):
+                    if _is_column(left, name):
+                        yield operator, right
+                    elif _is_column(right, name):
+                        yield MIRRORED.get(operator, operator), left
 
 
 def _is_column(node: ast.AST, name: str) -> bool:

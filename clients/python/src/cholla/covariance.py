@@ -32,8 +32,8 @@ class Parameters(tuple[float, ...]):
     _fields: tuple[str, ...]
     # Of a fit with `nugget_by` or of two pollutants: the labels that its nuggets belong to.
     _levels: tuple[object, ...] = ()
-    # Of a fit: the unit of each range, where its data tells.
-    _units: Mapping[str, str] = MappingProxyType({})
+    # Of a fit: what its data tells of the unit of each range.
+    _units: Mapping[str, frozenset[str]] = MappingProxyType({})
 
     def __new__(cls, *values: float, **named: float) -> Self:
         given = dict(**dict(zip(MATERN[: len(values)], values, strict=True)), **named)

@@ -141,13 +141,13 @@ def _with_meant_dates(frame: pd.DataFrame, formula: Formula, uses: dict[str, set
     """Text that is only compared with dates becomes dates. Otherwise it may be ranked only if its letters rank as they do."""
     trees = formula.expressions
     for name, use in uses.items():
-        is_meant = use == {Use.OPERAND} and comparisons.is_only_compared_with_dates(name, trees)
+        is_meant = use <= {Use.OPERAND, Use.REPLICATE} and comparisons.is_only_compared_with_dates(name, trees)
         if not (is_meant or comparisons.is_ranked(name, trees)) or not cells.are_written_dates(frame[name], source.reader):
             continue
         moments = cells.of_data(Source(frame[[name]], reader=source.reader), [(name, {Use.TIME})])[0] if is_meant else None
         if moments is not None and moments.dtype.kind == "M" and str(moments.dt.tz) != SEVERAL_OFFSETS:
             frame = frame.assign(**{name: moments})
-        elif not frame[name].dropna().str.match(r"\d{4}\D?\d\d\D?\d\d").all():
+        elif not comparisons.ranks_rightly(frame[name], trees):
             raise InvalidInput(f"the formula would compare the dates {name!r} as text; give a frame that has them as dates, or write them as 2024-01-31")
     return frame
 

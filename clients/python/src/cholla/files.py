@@ -32,13 +32,20 @@ def contents_of(paths: list[str]) -> list[bytes | OnDisk]:
     are_long = sum(map(os.path.getsize, filter(os.path.isfile, paths))) > MOST_HELD
 
     def contents(path: str) -> bytes | OnDisk:
-        is_foreign = any(ending in path.lower()[-8:] for ending in (".tar", ".zst"))
+        is_foreign = any(ending in path.lower()[-8:] for ending in (".tar", ".zst")) and not starts_as_parquet(path)
         if are_long and os.path.isfile(path) and not is_foreign:
             return OnDisk(path)
         with get_handle(path, "rb", compression="infer" if is_foreign else None, is_text=False) as opened:
             return bytes(opened.handle.read())
 
     return list(map(contents, paths))
+
+
+def starts_as_parquet(path: str | PathLike[str]) -> bool:
+    if not os.path.isfile(path):
+        return False
+    with open(path, "rb") as file:
+        return file.read(4) == b"PAR1"
 
 
 def as_csv(numbers: pd.DataFrame) -> Parts:

@@ -705,12 +705,12 @@ class Model:
         )
 
     @property
-    def _units(self) -> dict[str, str]:
-        """Of each range, where the data tells."""
-        units = {"range": self.unit} if self.geographic or self.crs else {}
+    def _units(self) -> dict[str, frozenset[str]]:
+        """What the data tells of the unit of each range."""
+        units = {"range": {"km"} if self.geographic else {"projected units", *([self.unit] if self.crs else [])}}
         if (time := self._data.marks.time) is not None:
-            units["time_range"] = "days between dates" if self._data.frame[time].dtype.kind == "M" else "plain numbers"
-        return units
+            units["time_range"] = {"days between dates" if self._data.frame[time].dtype.kind == "M" else "plain numbers"}
+        return {name: frozenset(it) for name, it in units.items()}
 
     def _labelled(self, parameters: Parameters) -> Parameters:
         parameters._levels, parameters._units = tuple(self.nugget_levels), self._units
@@ -719,9 +719,9 @@ class Model:
 
     def _parameters(self, point: Point) -> Parameters:
         for name, unit in point._units.items() if isinstance(point, Parameters) else ():
-            if (own := self._units.get(name, unit)) != unit:
+            if not ((own := self._units.get(name, unit)) <= unit or unit <= own):
                 advice = f"fit again, or convert it with `._replace({name}=...)`"
-                raise errors.InvalidInput(f"the fit has its `{name}` in {unit}, and this data needs it in {own}; {advice}")
+                raise errors.InvalidInput(f"the fit has its `{name}` in {min(unit - own)}, and this data needs it in {min(own - unit)}; {advice}")
         named = point._asdict() if isinstance(point, Parameters) else point
         parameters = self.covariance.parameters(self._by_label(named) if isinstance(named, Mapping) else named)
         owners.check(parameters._asdict(), lambda: self.nugget_levels)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from pandas.errors import InvalidIndexError
 
 from . import decoding, extras
 from .errors import InvalidInput
@@ -25,7 +26,7 @@ def vouched_for(layer: Any) -> Any | None:
         if layer.encoding.get("scale_factor", 1) != 1
         else 0
     )
-    with suppress(InvalidInput, OSError, KeyError, ValueError, TypeError):
+    with suppress(InvalidInput, InvalidIndexError, OSError, KeyError, ValueError, TypeError):
         for original in _same_cells(path, layer):
             true = original.transpose(*layer.dims).sel({name: layer[name].values for name in layer.dims}).values
             agrees = np.where(is_marked, np.isnan(true), is_masked | (abs(shown - true) <= slack))

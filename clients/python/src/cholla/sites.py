@@ -104,8 +104,9 @@ class Axes:
             return "km"
         if self.crs is None:
             return f"units of {', '.join(map(str, self.names))}"
-        name = str(_system(self.crs).axis_info[0].unit_name)
-        return "m" if name == "metre" else name
+        axis = _system(self.crs).axis_info[0]
+        usual = {1.0: "m", 1000.0: "km", 0.3048: "foot", 0.30480061: "US survey foot"}
+        return usual.get(round(axis.unit_conversion_factor, 8), str(axis.unit_name))
 
     def with_system(self, source: Source) -> Source:
         """New sites, with the coordinate system that a raster's axes `lon` and `lat` imply if it has no other."""

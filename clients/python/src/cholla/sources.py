@@ -131,7 +131,7 @@ def _held(data: Any) -> Source:
 
 
 def _open(path: str | PathLike[str], reader: Reader, expected: Iterable[Any]) -> Source:
-    ending = ".parquet" if _starts_as_parquet(path) else Path(path).suffix.lower()
+    ending = ".parquet" if files.starts_as_parquet(path) else Path(path).suffix.lower()
     several = [] if ending in decoding.ENDINGS else walk.named_by(path)
     given = {as_text(name): name for name in expected if name is not None}
     names = list(given)
@@ -160,13 +160,6 @@ def _respelt(frame: pd.DataFrame, reader: Reader, expected: list[str]) -> pd.Dat
     """With the `expected` names for those in another case. Beside points, an `X` is not the `x` of their geometry."""
     own = ("x", "y", "z", "lon", "lat") if _is_spatial(frame) else ()
     return frame.rename(columns=reader.spellings(frame.columns, [name for name in expected if name not in own]))
-
-
-def _starts_as_parquet(path: str | PathLike[str]) -> bool:
-    if not Path(path).is_file():
-        return False
-    with open(path, "rb") as file:
-        return file.read(4) == b"PAR1"
 
 
 def _points(points: Any) -> Source:

@@ -92,6 +92,8 @@ class Formula:
         self._left, self._right = sides
         self._left_tokens = list(itertools.takewhile(lambda it: not _has_tilde(it), tokenize(text)))
         self._right_tokens = [it.token for it in tokenize(text)][len(self._left_tokens) :]
+        for name in (it.token for it in tokenize(text) if it.kind.value == "name" and it.token not in [*columns, *left, *right, "."]):
+            raise InvalidInput(f"there is no column {name!r}, so the formula cannot take it out; the columns are {columns}")
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
                 raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
@@ -193,19 +195,22 @@ def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
 
 def _refuse_squares(tokens: Iterator[str]) -> tuple[set[str], bool]:
     """Refuses a term that is crossed with itself, unless by two sums. Returns the terms up to a closing bracket, and whether they are a sum."""
-    terms, product, is_sum = set[str](), list[tuple[set[str], bool]](), False
+    terms, product, is_sum, is_joint = list[set[str]](), list[tuple[set[str], bool]](), False, False
     for token in itertools.takewhile(lambda it: it != ")", tokens):
         if token in ("*", ":"):
+            # The parts of `a:b` are no terms of their own.
+            if is_joint := token == ":":
+                terms[-1:] = [set()]
             continue
         if token[0] in "+-/^*~" or token == "in":
-            product, is_sum = [], is_sum or token[0] in "+-"
+            product, is_sum, is_joint = [], is_sum or token[0] in "+-", False
             continue
         own, is_own_sum = _refuse_squares(tokens) if token == "(" else ({token}, False)
         for shared in (name for others, are_sum in product if not (are_sum and is_own_sum) for name in own & others):
             raise InvalidInput(f"between terms, `*` is no arithmetic, and makes no square of {shared!r}; put that in `I()`, as in 'I(height ** 2)'")
         product.append((own, is_own_sum))
-        terms |= own
-    return terms, is_sum
+        terms.append(set() if is_joint else own)
+    return set().union(*terms), is_sum
 
 
 def _has_tilde(token: Any) -> bool:

@@ -214,7 +214,7 @@ impl Many {
             if let Format::Parquet(parquet) = &format
                 && header.iter().all(|it| !it.name.eq_ignore_ascii_case(&name))
             {
-                header.push(parquet.partition(name, &cell));
+                header.push(parquet.partition(name));
                 constants.push(cell);
             }
         }

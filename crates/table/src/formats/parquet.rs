@@ -128,7 +128,7 @@ pub fn open(file: Cursor) -> Result<(Format, Vec<Heading>)> {
         let declared = match (kind, storage(kind), is_ordered) {
             (DataType::Boolean, ..) => Some(Declared::Truths),
             (DataType::Timestamp(..) | DataType::Date32 | DataType::Date64, ..) => Some(Declared::Moments),
-            (_, Storage::Text, Some(true)) => Some(Declared::Ordered),
+            (_, Storage::Text | Storage::Exact | Storage::Rounded, Some(true)) => Some(Declared::Ordered),
             (_, Storage::Text | Storage::Exact | Storage::Rounded, Some(_)) => Some(Declared::Categories),
             _ => None,
         };
@@ -180,16 +180,15 @@ fn storage(kind: &DataType) -> Storage {
 }
 
 impl Parquet {
-    /// A column that is only in the name of a folder, which gives it this `cell`. It has the type that pandas noted.
-    pub fn partition(&self, name: String, cell: &str) -> Heading {
+    /// A column that is only in the name of a folder. It has the type that pandas noted.
+    pub fn partition(&self, name: String) -> Heading {
         let noted =
             notes::of_pandas(&self.about).into_iter().find(|it| it.field_name.as_ref() == Some(&name));
         let storage =
             if noted.as_ref().is_some_and(PandasColumn::is_text) { Storage::Text } else { Storage::Untyped };
-        let is_word = !cell.is_empty() && cell.parse::<f64>().is_err();
         let declared = noted
             .and_then(|it| it.categories())
-            .map(|is_ordered| if is_ordered && is_word { Declared::Ordered } else { Declared::Categories });
+            .map(|is_ordered| if is_ordered { Declared::Ordered } else { Declared::Categories });
         Heading { name, storage, zone: None, declared }
     }
 

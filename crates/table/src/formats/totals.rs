@@ -102,11 +102,11 @@ impl Series {
 
     /// Each group has one subtotal, while a category such as `Total nitrogen` comes again.
     /// It stands above its group or below, so one is at an end of the table, beside at most a few grand totals.
-    /// Elsewhere it takes more to tell them from names such as `Mean Chey`. Every district of Mongolia is a `sum`.
-    fn first_subtotal(&self, word: &str, rows: usize) -> Option<Place> {
+    /// Elsewhere it takes more to tell them from names such as `Mean Chey`.
+    fn first_subtotal(&self, rows: usize) -> Option<Place> {
         let lone = || self.labels.values().flatten().copied();
         let is_at_an_end = self.ends.is_some_and(|[first, last]| first <= 2 || last + 3 >= rows);
-        let is_likely = is_at_an_end || self.echoes >= 2 || lone().count() > 3 && word != "sum";
+        let is_likely = is_at_an_end || self.echoes >= 2;
         lone().min().filter(|_| is_likely && lone().count() >= 2 && 2 * self.count < rows)
     }
 }
@@ -175,7 +175,7 @@ impl Totals {
                 it.different.len() > FEW || it.count <= FEW && (are_last || it.strongest == Mark::Total);
             (are_last || are_rare) && (it.open_their_rows || is_no_category)
         };
-        let subtotals = self.series.iter().filter_map(|((_, word), it)| it.first_subtotal(word, self.rows));
+        let subtotals = self.series.values().filter_map(|it| it.first_subtotal(self.rows));
         self.marked.values().filter(is_doubtful).map(|it| it.first).chain(subtotals).min()
     }
 }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use parquet::column::page::{Page, PageReader};
 use parquet::file::serialized_reader::SerializedPageReader;
 
-use super::{Pages, Parquet, guarded, unreadable};
+use super::{Pages, Parquet, guarded, unreadable, written_schema};
 use crate::Result;
 use crate::cells::labels::tidied;
 
@@ -14,8 +14,11 @@ impl Parquet {
     /// The different lists of categories that the column of text at this `place` has.
     pub fn categories(&self, place: usize) -> Result<Vec<Vec<String>>> {
         let (about, schema) = (self.about.metadata(), self.about.parquet_schema());
-        // Other writers may list the labels as they meet them.
+        // Other writers may list the labels as they meet them, and so does this one for plain text.
         let is_kept = about.file_metadata().created_by().is_some_and(|it| it.starts_with("parquet-cpp"));
+        let written = written_schema(&self.about);
+        let is_kept =
+            is_kept && written.and_then(|it| it.fields().get(self.plain[place])?.dict_is_ordered()).is_some();
         let leaf = (0..schema.num_columns()).find(|&it| schema.get_column_root_idx(it) == self.plain[place]);
         let Some(leaf) = leaf.filter(|_| is_kept) else { return Ok(Vec::new()) };
         let lists = about.row_groups().iter().filter(|group| group.num_rows() > 0).map(|group| {

@@ -45,6 +45,7 @@ impl PandasColumn {
 
     /// Whether its categories are ordered, if it has any.
     pub fn categories(&self) -> Option<bool> {
-        (self.pandas_type == "categorical").then(|| self.metadata["ordered"] == true)
+        let is_ordered = self.metadata["ordered"] == true;
+        (is_ordered || self.pandas_type == "categorical").then_some(is_ordered)
     }
 }
