@@ -342,6 +342,9 @@ It also demands again that some voter has reached its reserve. The two cases on 
 Three tests asserted the warning that stood in for a right answer: `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` and `test_so_it_is_in_a_stored_dataset` in `test_maps.py`, and
 `test_a_site_that_may_leak_into_its_own_predictions_is_announced` in `test_effects.py`. The same inputs must now give the right numbers and no warning. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend.
 
+`deleted_datasets_fill_a_voters_memory_for_good` waited for syncs, and once ran out of its 1,500 s. Its folder is now in memory, where the machine has room for that.
+It is stricter: it always makes 45,000 rounds, where the clock could end it at 30,000.
+
 | Test of tables | Change |
 |---|---|
 | `test_unused_columns_take_no_memory` | Stricter: the shell has 100 MB again. It sends five parts at once where it sent eight, and grew by 75 to 81 MB in five runs. The cost on a fast network was not measured |

@@ -23,7 +23,7 @@ These differ in too much to say what each change gained by itself. Two are known
 - *`cargo nextest`.* It is one more tool to install, and would not know what pytest's jobs hold.
 
 **Wrong guesses.** We measured the first demands on a busy machine. A job then gets fewer cores than it would use, so the table understates it: we multiplied the cores by 1.2, or 1.8 for Rust's tests, and set those of the builds and the lints by hand.
-We also took the processor for the only limit. The longest job is now the 30,000 uploads and deletions of `deleted_datasets_fill_a_voters_memory_for_good`, which wait for the disk: 627 s beside the builds, where a thousand take 2.6 s alone.
+We also took the processor for the only limit. The longest job is now the 30,000 uploads and deletions of `deleted_datasets_fill_a_voters_memory_for_good`, which wait for the disk: 627 s beside the builds, where a thousand take 2.6 s alone. Its folder has since moved into memory.
 
 **Not shown.** A run on two cores.
 

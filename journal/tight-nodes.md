@@ -22,6 +22,13 @@ Seeds 3000 to 3299 ran after those fixes (d612fe0d), on one machine. That made 1
 
 A cancelled draw has not reached its peak. Only four fits ran to their end, and no dataset had over 90,000 rows.
 
+## Fits to their end, and wild values
+
+Kinds of request can be named, and then have 120 s of processor time. Of five such fits (seeds 4001 to 4067, up to 24,000 rows), four ended, with the fullest node at 62% to 80% of its memory. The fifth was cancelled, at 42%.
+
+Screenings and leaving out now draw some stations with wild values and covariates, so that they need [hold-outs](hold-outs.md). Only three such requests were run, one of each kind, at 5,000 sites, which is the most that is held out in all double.
+Each was answered on the same node of about 395 MiB as without those values, and peaked at 192 or less. Their hold-outs were not counted. The 300 draws were not run again.
+
 ## Against the release before
 
 555d46dc was given each draw at the largest size that is refused now. Of those 256, it refused 255 too. It answered seed 3067 on nodes of 128 MiB, but one of them took 129.

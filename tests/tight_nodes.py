@@ -1,20 +1,22 @@
 """Draws requests of every kind, model and method, and gives each to a cluster that only just admits it.
 
-    python tests/tight_nodes.py FIRST_SEED COUNT
+    python tests/tight_nodes.py FIRST_SEED COUNT [KIND ...]
 
 No node may pass its `--memory`, `cholla plan` must agree with admission, and cancelled work must stop within seconds.
+If kinds of request are named, only those are drawn, and each has `PATIENCE` to reach its end.
 """
 
 import bisect
 import contextlib
 import io
+import itertools
 import json
 import random
 import re
 import sys
 import tempfile
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
@@ -58,6 +60,8 @@ KINDS = {
 SMALLEST, LARGEST = 128, 3072
 # How many seconds of processor time each worker may take after a cancellation.
 LONGEST_AFTER = 5
+# In seconds of the nodes' processor time.
+PATIENCE = 120
 
 
 def csv(columns):
@@ -85,6 +89,8 @@ class Draw:
     threads: int = 1
     # In seconds of the nodes' processor time.
     cancelled_after: float = 600
+    # So many stations are far off, which screening and leaving out meet with further attempts.
+    wild: int = 0
 
     @classmethod
     def of(cls, seed):
@@ -117,6 +123,7 @@ class Draw:
             nodes=pick([1, 1, 2, 3, 5]),
             threads=pick([1, 1, 3, 16]),
             cancelled_after=pick([1, 5, 30, 30, 30]),
+            wild=pick([0, 1, 1, 3]) * kind.startswith(("leave", "screen")),
         )
 
     def table(self, seed, stations, times, gaps=0):
@@ -128,6 +135,10 @@ class Draw:
         columns |= {"time": hour, "group": station % self.levels, "copy": station % 3, "kind": 1 + station % 2}
         columns |= {name: rng.random(len(x)) for name in self.terms} | {"noise": 0.1 * rng.random(len(x))}
         columns["value"] = np.exp(0.5 * np.sin(6 * x + hour / 3) * np.cos(5 * y) + 0.3 * rng.standard_normal(len(x)))
+        is_wild = station < self.wild
+        columns["value"][is_wild] *= 1e30 if "transform" in self.model else 1e4
+        for name, row in zip(self.terms, np.flatnonzero(is_wild & (hour == 0)), strict=False):
+            columns[name][row] = 1e9
         is_kept = rng.random(len(x)) >= gaps
         return {name: column[is_kept] for name, column in columns.items()}
 
@@ -300,5 +311,8 @@ def faults(draw):
 
 
 if __name__ == "__main__":
-    first, count = map(int, sys.argv[1:])
-    sys.exit(sum(bool(faults(Draw.of(seed))) for seed in range(first, first + count)) > 0)
+    first, count, *kinds = sys.argv[1:]
+    draws = map(Draw.of, itertools.count(int(first)))
+    if kinds:
+        draws = (replace(draw, cancelled_after=PATIENCE) for draw in draws if draw.kind in kinds)
+    sys.exit(sum(bool(faults(draw)) for draw in itertools.islice(draws, int(count))) > 0)
