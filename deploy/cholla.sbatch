@@ -27,7 +27,8 @@ node() {
     # The machines under one leaf switch, or in one block, may be lost together. Slurm names that, and then the machine.
     if [[ ${SLURM_TOPOLOGY_ADDR_PATTERN:-} == *.node ]]; then zone=${SLURM_TOPOLOGY_ADDR%".$SLURMD_NODENAME"}; fi
     zone=${zone//[^[:alnum:]._-]/-}
-    trap : INT
+    # Slurm frees the machine when this shell ends, so it must outlast its node.
+    trap : INT TERM
     # shellcheck disable=SC2086
     cholla node --data "$dir/$SLURMD_NODENAME" --listen "$me:$port" --http "$me:$((port + 1))" --seeds "$seeds" \
         ${key:+--secret-file "$key"} --token-file "$dir/token" ${zone:+--zone="${zone: ${#zone} > 100 ? -100 : 0}"} \

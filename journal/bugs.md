@@ -478,6 +478,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
 - [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
+- [New sites over HTTP were checked less than data](bug-unchecked-new-sites.md)
+- [A pair that had lost a folder could not grow](bug-growing-pair-lost-its-receipt.md)
+- [A backup refused a fresh disk, and its own leavings](bug-folders-taken-for-used.md)
+- [Variances outlasted a dataset whose file another owner had](bug-variances-of-a-shared-file.md)
+- [A cluster's key in the environment hung a local fit](bug-inherited-key.md)
+- [One start with a clock ahead misdated every later fit](bug-misdated-fits.md)
+- [A cancelled Slurm job left a node on its port](bug-node-outlives-slurm-job.md)
 - [Uploads of one file spoiled each other behind a closed port](bug-twin-pushes.md)
 - [A small fault in a mixing moved an answer beyond its bound](bug-small-fault-in-a-mixing.md)
 - [Parquet's categories of numbers were a trend](bug-categories-in-parquet.md)

@@ -30,10 +30,15 @@ pub(super) async fn new_sites(
     let pollutants =
         request.marks.nugget_by.clone().filter(|_| request.model.has(covariance::Extension::Bivariate));
     let optional = request.marks.effects.clone().into_iter().chain(pollutants);
+    let regions = request.regions.clone();
     let read = move || {
         let header = geometry::header(&*source)?;
         names.extend(optional.filter(|name| header.contains(name)));
-        Columns::read(&*source, &names)
+        let columns = Columns::read(&*source, &names)?;
+        regions
+            .iter()
+            .try_for_each(|it| columns.check_long_labels(&it.column, Some(&*source)))
+            .map(|()| columns)
     };
     match node.datasets.scan_within(allotment, read).await? {
         Ok(columns) => Ok(Arc::new(columns)),

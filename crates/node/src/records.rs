@@ -533,6 +533,8 @@ fn check_new_sites(
     };
     let mut columns = Columns(columns);
     columns.0.retain(|name, _| is_used(name));
+    let checked = regions.map_or(Ok(()), |regions| columns.check_long_labels(&regions.column, None));
+    checked.map_err(|error| api::invalid(format!("in `predict`: {error}")))?;
     if (1..=MAX_NEW_SITES).contains(&columns.rows()) {
         return Ok(Arc::new(columns));
     }

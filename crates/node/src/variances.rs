@@ -2,7 +2,7 @@
 //!
 //! Each has a file, under its name, on the few members that the name picks. Whoever reads it checks its name and its seal.
 //!
-//! A file begins with the hash of its dataset, and is erased with that. But a dataset on loan goes as soon as its map has been
+//! A file begins with the id of its dataset, and is erased with that. But a dataset on loan goes as soon as its map has been
 //! read, before the next one comes. Then the file begins with zeros, and stays until it has long been unused.
 
 use std::fs::{self, File};
@@ -18,7 +18,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use ledger::{Caller, Dataset, Digest, Ledger, Role};
+use ledger::{Caller, Dataset, DatasetId, Ledger, Role};
 use likelihood::{Name, Variances};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -32,7 +32,9 @@ use super::folder::make_private;
 const MOST_FILES: usize = 256;
 const MOST_BYTES: u64 = 256 << 20;
 const LONGEST_UNUSED: Duration = Duration::from_secs(8 * 24 * 3600);
-const NO_DATASET: Digest = [0; _];
+const NO_DATASET: DatasetId = 0;
+/// The id is followed by zeros up to here.
+const HEAD_BYTES: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Both are about one chunk of a file. The answer is what was read, if the node could do as asked.
@@ -65,7 +67,8 @@ impl KeptVariances {
 
     pub async fn store(&self, ledger: &Ledger, dataset: &Dataset, variances: Variances) {
         let outlasts = self.is_cache || timeout(TIMEOUT, ledger.is_lent(dataset.id)).await == Ok(Ok(true));
-        let head = Vec::from(if outlasts { NO_DATASET } else { dataset.hash });
+        let mut head = Vec::from(if outlasts { NO_DATASET } else { dataset.id }.to_le_bytes());
+        head.resize(HEAD_BYTES, 0);
         let name = variances.name();
         let file = Bytes::from(
             blocking(move || postcard::to_extend(&variances, head).expect("they are plain data")).await,
@@ -92,7 +95,7 @@ impl KeptVariances {
                 file.extend_from_slice(&chunk);
             }
             let is_sound = move |it: &Variances| it.name() == name && tile::Intact::is_intact(it);
-            blocking(move || postcard::from_bytes(file.get(NO_DATASET.len()..)?).ok().filter(is_sound)).await
+            blocking(move || postcard::from_bytes(file.get(HEAD_BYTES..)?).ok().filter(is_sound)).await
         };
         // All are asked at once, so that a silent one delays nothing if another has the file.
         let offer = |from| async move { Some((from, self.ask(from, Ask::Read { name, offset: 0 }).await?)) };
@@ -107,25 +110,25 @@ impl KeptVariances {
         None
     }
 
-    /// The hashes of the datasets that the files here go with. Blocks.
-    pub fn datasets(&self) -> Vec<Digest> {
-        self.with_datasets().map(|(_, dataset)| dataset).collect()
-    }
-
-    /// Erases the files of these datasets, and those that have long been unused. Blocks.
-    pub fn forget(&self, datasets: &[Digest]) {
-        self.with_datasets()
-            .filter(|(_, it)| datasets.contains(it))
-            .for_each(|(path, _)| _ = fs::remove_file(path));
-        make_room(&self.folder);
-    }
-
-    fn with_datasets(&self) -> impl Iterator<Item = (PathBuf, Digest)> {
-        files_in(&self.folder).filter_map(|entry| {
-            let mut dataset = NO_DATASET;
-            File::open(entry.path()).ok()?.read_exact_at(&mut dataset, 0).ok()?;
-            (dataset != NO_DATASET).then(|| (entry.path(), dataset))
-        })
+    /// Erases the files of deleted datasets, and those that have long been unused.
+    pub async fn sweep(&self, ledger: &Ledger) -> Result<(), ledger::Error> {
+        let (folder, operator) = (self.folder.clone(), Caller { owner: String::new(), role: Role::Operator });
+        let by_dataset = blocking(move || {
+            make_room(&folder);
+            files_in(&folder)
+                .filter_map(|file| Some((dataset_of(&file.path())?, file.path())))
+                .into_group_map()
+        });
+        for (dataset, files) in by_dataset.await {
+            match ledger.dataset(&operator, dataset).await {
+                Ok(_) => {}
+                Err(ledger::Error::NotFound(_)) => {
+                    blocking(move || files.iter().for_each(|file| _ = fs::remove_file(file))).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 
     async fn ask(&self, to: SocketAddr, ask: Ask) -> Option<Bytes> {
@@ -174,6 +177,12 @@ fn on_disk(folder: &Path, ask: Ask) -> io::Result<Bytes> {
             Ok(Bytes::new())
         }
     }
+}
+
+fn dataset_of(file: &Path) -> Option<DatasetId> {
+    let mut id = NO_DATASET.to_le_bytes();
+    File::open(file).ok()?.read_exact_at(&mut id, 0).ok()?;
+    Some(DatasetId::from_le_bytes(id)).filter(|&id| id != NO_DATASET)
 }
 
 fn files_in(folder: &Path) -> impl Iterator<Item = fs::DirEntry> {

@@ -665,7 +665,7 @@ pub struct Assignments {
     pub fetches: Vec<Dataset>,
     /// How many such files there are. If they are many, `fetches` has only the next few.
     pub owed_copies: usize,
-    /// How often a file has lost its last dataset. When this changes, ask which of one's own are condemned.
+    /// How often a sweep has been ordered, as by a deletion. When this changes, ask which of one's files are condemned.
     pub condemnations: u64,
 }
 

@@ -9,7 +9,8 @@ use ledger::{Inventory, LEDGER_FILE};
 use node::datasets::{Disk, FOLDER, Verified};
 use serde_json::json;
 
-use super::founding::{NewCluster, NewClusterOptions, private_draft, sync};
+use super::folders::{Draft, is_free};
+use super::founding::{NewCluster, NewClusterOptions, sync};
 use super::output::{Failure, Output, count, note};
 use super::progress;
 use super::session::{Interrupts, Server};
@@ -54,12 +55,14 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     let parent = folder.parent().unwrap_or(&folder);
     // A folder that exists may be a mount point or a link, which a renamed draft could not replace.
     let exists = folder.is_dir();
-    let draft = private_draft(if exists { &folder } else { parent }).map_err(writing())?;
+    let draft = Draft::begin_in(if exists { &folder } else { parent }).map_err(writing())?;
     let hold = rand::random();
     let downloaded = interrupts.guard(download(&mut client, draft.path(), hold)).await;
     // A hold that is not released lapses.
     drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
-    let inventory = downloaded?;
+    let (inventory, draft) = (downloaded?, draft.finish().map_err(writing())?);
+    // Another backup may have got there meanwhile.
+    require_empty(&folder)?;
     sync(draft.path()).map_err(writing())?;
     let placed = match exists {
         true => move_contents(draft.path(), &folder),
@@ -151,7 +154,7 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
 }
 
 fn require_empty(folder: &Path) -> Result<(), Error> {
-    match local::is_empty(folder) {
+    match is_free(folder) {
         true => Ok(()),
         false => Err(invalid(format!("{} is not an empty folder; name a new one", folder.display()))),
     }

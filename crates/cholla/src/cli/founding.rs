@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use api::Error;
@@ -12,13 +12,12 @@ use ledger::{ClusterId, Holding, LEDGER_FILE};
 use node::{Key, draw_secret, draw_token};
 use serde_json::json;
 
+use super::folders::Draft;
 use super::output::{Failure, Output, count};
 use super::{cannot, invalid, local};
 
 /// The ledger has no more voters than this.
 const MOST_VOTERS: usize = 5;
-/// How the name of a draft folder begins.
-const DRAFT: &str = ".cholla-draft-";
 
 /// The flags that `init` and `restore` share.
 #[derive(clap::Args)]
@@ -122,7 +121,7 @@ impl NewCluster {
         require_no_ledger(data)?;
         node::make_private(data)?;
         local::withhold(data, local::OTHERS)?;
-        let (draft, id) = (private_draft(data)?, ClusterId::draw());
+        let (draft, id) = (Draft::begin_in(data)?, ClusterId::draw());
         let written = write(draft.path(), id)?;
         local::withhold(&draft.path().join(LEDGER_FILE), local::OTHERS)?;
         self.with_key_and_token(id, || fs::rename(draft.path().join(LEDGER_FILE), data.join(LEDGER_FILE)))?;
@@ -288,18 +287,6 @@ fn draft_beside(path: &Path, line: &str) -> io::Result<tempfile::NamedTempFile> 
     let mut draft = tempfile::NamedTempFile::new_in(parent(path))?;
     draft.write_all(line.as_bytes())?;
     draft.as_file().sync_all().map(|()| draft)
-}
-
-/// A folder that is removed unless it is renamed. Only its owner can read it, because it holds everyone's data.
-pub fn private_draft(parent: &Path) -> io::Result<tempfile::TempDir> {
-    let owner_only = fs::Permissions::from_mode(0o700);
-    tempfile::Builder::new().prefix(DRAFT).permissions(owner_only).tempdir_in(parent)
-}
-
-/// Whether a folder has nothing but what a command that was cut short has left.
-pub fn has_only_drafts(folder: &Path) -> bool {
-    let is_draft = |entry: fs::DirEntry| entry.file_name().to_string_lossy().starts_with(DRAFT);
-    fs::read_dir(folder).is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(is_draft)))
 }
 
 pub fn sync(folder: &Path) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod datasets;
 mod destination;
 mod evaluation;
 mod fit;
+mod folders;
 mod founding;
 mod given;
 mod local;

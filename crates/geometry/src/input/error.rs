@@ -112,7 +112,7 @@ pub enum CellProblem {
     Negative,
     #[error("is not a replicate that the data has; name one that it has")]
     UnknownReplicate,
-    #[error("has too many digits to be told from other labels; number the replicates from 1")]
+    #[error("has too many digits to be told from other labels; number them from 1")]
     LongLabel,
     #[error(
         "is the same number as a label that is written otherwise; write them alike, or number the replicates from 1"

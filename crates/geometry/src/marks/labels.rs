@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CellProblem, DataError, Table};
+use crate::{CellProblem, Columns, DataError, Source, Table};
 
 /// From here on, several whole numbers round to one double.
 const INEXACT: f64 = (1_u64 << 53) as f64;
@@ -135,6 +135,39 @@ fn each_label(
     Ok((numbers, labels))
 }
 
+impl Columns {
+    /// Fails if two labels in this column may have been rounded to one number. Only the `source` that they were read from
+    /// can show that long ones were not.
+    pub fn check_long_labels(&self, name: &str, source: Option<&dyn Source>) -> Result<(), DataError> {
+        let labels = self.0.get(name).map_or(&[][..], Vec::as_slice);
+        let is_long = |label: &f64| *label >= INEXACT;
+        let Some(first) = labels.iter().position(is_long) else { return Ok(()) };
+        let Some(source) = source else {
+            let (text, problem) = (label_of(labels[first]), CellProblem::LongLabel);
+            return Err(DataError::Cell { row: first + 1, column: name.into(), text, problem });
+        };
+        let (mut written, mut rows) = (HashMap::new(), 0);
+        for part in 0..source.parts() {
+            let mut table = Table::open(source.text(part))?.after(rows);
+            let column = table.find(name)?;
+            while table.advance()? {
+                let (label, spelling) = (table.measurement(column)?, spelling(&table.text(column)));
+                if is_long(&label) && *written.entry(label.to_bits()).or_insert(spelling) != spelling {
+                    return Err(table.refusal(column, CellProblem::LongLabel));
+                }
+            }
+            rows = table.rows();
+        }
+        Ok(())
+    }
+}
+
+/// A hash of a label's text, to which `1` and `1.0` are the same.
+fn spelling(text: &str) -> u64 {
+    let whole = text.trim_end_matches('0').strip_suffix('.').unwrap_or(text);
+    twox_hash::XxHash3_128::oneshot(whole.as_bytes()) as u64
+}
+
 /// A hash of how each label was first written.
 #[derive(Default)]
 struct Spellings(Vec<u64>);
@@ -142,8 +175,7 @@ struct Spellings(Vec<u64>);
 impl Spellings {
     /// Fails if the label with this number may be another than the first that got the number.
     fn check(&mut self, number: u32, text: &str) -> Result<(), CellProblem> {
-        let whole = text.trim_end_matches('0').strip_suffix('.').unwrap_or(text);
-        let hash = twox_hash::XxHash3_128::oneshot(whole.as_bytes()) as u64;
+        let hash = spelling(text);
         match self.0.get(number as usize) {
             _ if text.contains(char::REPLACEMENT_CHARACTER) => return Err(CellProblem::Encoding),
             Some(&first) if first != hash => return Err(CellProblem::SameNumber),

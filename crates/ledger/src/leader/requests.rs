@@ -96,6 +96,7 @@ impl Office {
             return Some(Err(full));
         }
         Box::pin(self.adopt_new_rules()).await;
+        Box::pin(self.note_time_of_day()).await;
         if command.needs_format_19() && !self.voter.record.state().has_format_19() {
             return Some(Err(Error::UpgradeAwaited));
         }

@@ -26,7 +26,7 @@ pub async fn proofread(_: Arc<Context>, command: Bytes) -> Option<bool> {
 
 impl Office {
     /// Whether all voters are members, and all members run this build. Any of them can then read a new command.
-    fn is_upgrade_over(&self) -> bool {
+    pub(super) fn is_upgrade_over(&self) -> bool {
         let voters = Vec::from_iter(self.voter.record.membership().voter_ids());
         let state = self.voter.record.state();
         voters.iter().all(|voter| state.member_at(voter).is_some())

@@ -7,13 +7,25 @@ use record::state::Command;
 use tokio::time::sleep;
 
 use super::Office;
+use crate::clock::time_of_day;
 
 /// A backup that has not renewed its hold for this long has been abandoned.
 const HOLD_PATIENCE: Duration = Duration::from_secs(300);
 /// So has an upload that has gained no part for this long.
 const PARTS_PATIENCE: Duration = Duration::from_secs(3_600);
+/// A fit's date may be off by so many milliseconds.
+const DATES_TOLERANCE: u64 = 10_000;
 
 impl Office {
+    /// The record's time never goes back, so it stays ahead after a clock has once been.
+    pub(super) async fn note_time_of_day(&self) {
+        let stamp = self.stamp();
+        let error = self.voter.record.state().time_of_day_at(stamp).abs_diff(time_of_day());
+        if error > DATES_TOLERANCE && self.is_upgrade_over() {
+            self.propose(Command::NoteTimeOfDay(time_of_day())).await;
+        }
+    }
+
     pub(super) async fn keep_tidy(&self) {
         let config = &self.context.config;
         let (mut noticed, mut renewals, mut changes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());

@@ -28,7 +28,8 @@ impl Datasets {
         let (mut assignments, mut sorting) = (self.ledger.assignments(), Sorting::default());
         loop {
             let seen = assignments.borrow_and_update().condemnations;
-            let pause = if self.sweep(&mut sorting, variances.clone()).await { ROUTINE } else { RETRY };
+            let is_done = self.sweep(&mut sorting).await & variances.sweep(&self.ledger).await.is_ok();
+            let pause = if is_done { ROUTINE } else { RETRY };
             tokio::select! {
                 changed = assignments.wait_for(|now| now.condemnations != seen) => if changed.is_err() { return },
                 () = self.files.saved.notified(), if seen > 0 => {}
@@ -38,17 +39,15 @@ impl Datasets {
     }
 
     /// False if it should be tried again.
-    async fn sweep(&self, sorting: &mut Sorting, variances: KeptVariances) -> bool {
+    async fn sweep(&self, sorting: &mut Sorting) -> bool {
         let disk = self.files.disk().clone();
-        let (mut held, disk, variances) =
-            blocking(move || ([disk.inventory(), variances.datasets()].concat(), disk, variances)).await;
+        let (mut held, disk) = blocking(move || (disk.inventory(), disk)).await;
         held.extend(self.cache.hashes().into_iter().chain(self.forms.hashes()));
         let Ok(condemned) = sorting.erasable(&self.ledger, &disk, &held).await else { return false };
         let (cache, forms) = (self.cache.clone(), self.forms.clone());
         blocking(move || {
             cache.forget(&condemned);
             forms.forget(&condemned);
-            variances.forget(&condemned);
             disk.erase(&condemned)
         })
         .await

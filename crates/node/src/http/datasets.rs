@@ -125,12 +125,20 @@ pub fn refuse_doubted(
     mean: Option<&api::Mean>,
     marks: &geometry::Marks,
 ) -> Result<(), Error> {
+    let labels = [&marks.replicate, &marks.effects, &marks.nugget_by].into_iter().flatten();
+    refuse_doubted_among(doubts, model, mean, &Vec::from_iter(labels.map(|it| table::as_labels(it))))
+}
+
+/// The same for the covariates, the times, and these `others`.
+pub fn refuse_doubted_among(
+    doubts: &Doubts,
+    model: &Model,
+    mean: Option<&api::Mean>,
+    others: &[String],
+) -> Result<(), Error> {
     let is_read = |name: &String| {
         mean.is_some_and(|mean| mean.covariates.contains(name))
-            || [&marks.replicate, &marks.effects, &marks.nugget_by]
-                .into_iter()
-                .flatten()
-                .any(|it| *name == table::as_labels(it))
+            || others.contains(name)
             || name == geometry::TIME && model.has_time()
     };
     doubts.iter().find(|(name, _)| is_read(name)).map_or(Ok(()), |(_, refusal)| Err(invalid(refusal)))

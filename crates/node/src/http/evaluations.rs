@@ -12,7 +12,7 @@ use optimizer::PROMISED;
 use serde::Deserialize;
 
 use super::app::App;
-use super::datasets::refuse_doubted;
+use super::datasets::{refuse_doubted, refuse_doubted_among};
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
@@ -48,6 +48,11 @@ pub async fn submit(
         Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),
         None => None,
     };
+    if let Some(sites) = &predict_at {
+        let weights = request.regions.as_ref().and_then(|regions| regions.weights.clone());
+        refuse_doubted_among(&sites.doubts, &request.model()?, request.mean.as_ref(), weights.as_slice())
+            .map_err(|refusal| api::invalid(format!("in `predict_at`: {}", refusal.message)))?;
+    }
     let earlier = match fit.settled.checked_sub(1).filter(|_| fit.n >= Experience::FEWEST_SITES) {
         Some(latest) => Earlier::of(&app.ledger.evaluation(&caller, id, latest, Duration::ZERO).await?),
         None => None,

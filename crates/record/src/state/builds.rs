@@ -24,7 +24,8 @@ impl State {
     /// command knows them.
     pub fn rules_in_force(&self) -> Option<(u32, Command)> {
         let earlier = self.keeps_every_file.then_some((18, Command::KeepEveryFile));
-        self.has_format_19.then_some((19, Command::AdoptFormat19)).or(earlier)
+        let earlier = self.has_format_19.then_some((19, Command::AdoptFormat19)).or(earlier);
+        self.clock_offset.map(|_| (20, Command::NoteTimeOfDay(0))).or(earlier)
     }
 
     /// The build that most of the members' threads run.

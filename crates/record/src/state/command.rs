@@ -122,6 +122,9 @@ pub enum Command {
     /// From the leader, once all members run format 19 or later. It implies [`KeepEveryFile`](Self::KeepEveryFile).
     /// Each rule that is new in that format asks for [`State::has_format_19`](super::State::has_format_19).
     AdoptFormat19,
+    /// From the leader, if its time of day is far from the record's. New fits are dated by that. Like an adoption, it is logged
+    /// only once all members run format 20 or later, and keeps earlier releases out.
+    NoteTimeOfDay(Stamp),
 }
 
 impl Command {

@@ -38,7 +38,10 @@ impl State {
         let file = self.files.entry(hash).or_default();
         file.datasets.remove(&owner);
         let charge = file.charge();
-        if !file.is_wanted() {
+        if file.is_wanted() {
+            // Nodes may keep things for the dataset, apart from its file.
+            self.order_sweep();
+        } else {
             self.condemn(hash);
         }
         self.refund(&owner, &dataset_cost(charge));

@@ -40,6 +40,9 @@ pub struct Series {
     /// The length of the prefix of all evaluations that has ended. Only these show their outcomes.
     pub settled: u64,
     pub created: Stamp,
+    /// The time of day less the record's time, when it was created.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    clock_offset: Option<i64>,
     ended: Option<Stamp>,
     /// The storage that its owner has been charged for it.
     #[serde(default)]
@@ -182,6 +185,7 @@ impl State {
             steps: Vec::new(),
             settled: 0,
             created: self.now,
+            clock_offset: self.clock_offset,
             ended: None,
             charged,
             record_bytes: 0,
@@ -470,7 +474,7 @@ impl State {
             state: series.state.clone(),
             submitted: series.submitted(),
             settled: series.settled,
-            created: series.created,
+            created: series.created.saturating_add_signed(series.clock_offset.unwrap_or(0)),
             ended: series.ended,
         }
     }

@@ -157,6 +157,9 @@ pub struct State {
     /// See [`Query::CutOffUploads`].
     #[serde(default, skip_serializing_if = "is_default")]
     cut_off_uploads: BTreeSet<Digest>,
+    /// The time of day less the record's time, in milliseconds, once that has been [noted](Command::NoteTimeOfDay).
+    #[serde(default, skip_serializing_if = "is_default")]
+    clock_offset: Option<i64>,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -237,6 +240,7 @@ impl State {
             Command::LapseUpload { id, touched } => self.lapse_upload(id, touched),
             Command::KeepEveryFile => self.keep_every_file(),
             Command::AdoptFormat19 => self.adopt_format_19(),
+            Command::NoteTimeOfDay(time) => self.clock_offset = Some(time as i64 - self.now as i64),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)
@@ -337,6 +341,11 @@ impl State {
         self.restart_with(voters);
         self.tokens.revoke_all();
         self.missing.clear();
+    }
+
+    /// The time of day that a `stamp` now stands for.
+    pub fn time_of_day_at(&self, stamp: Stamp) -> Stamp {
+        stamp.saturating_add_signed(self.clock_offset.unwrap_or(0))
     }
 
     /// The log index of the latest command.

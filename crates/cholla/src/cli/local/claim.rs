@@ -8,7 +8,8 @@ use ledger::{Holding, LEDGER_FILE};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
-use super::{Ports, data_folder, is_empty, write_private};
+use super::{Ports, data_folder, write_private};
+use crate::cli::folders::is_empty;
 use crate::cli::{cannot, invalid};
 
 pub const PORTS_FILE: &str = "ports.json";

@@ -8,8 +8,9 @@ use itertools::Itertools;
 use ledger::Holding;
 use node::Key;
 
-use super::{Ports, data_folder, is_empty};
-use crate::cli::founding::{NewCluster, has_only_drafts, require_no_ledger, write_key};
+use super::{Ports, data_folder};
+use crate::cli::folders::is_free;
+use crate::cli::founding::{NewCluster, require_no_ledger, write_key};
 use crate::cli::output::note;
 
 pub struct Home {
@@ -38,7 +39,7 @@ impl Home {
         if self.seeds.is_empty() {
             return Ok(());
         }
-        if self.folders.iter().all(|folder| is_empty(folder) || has_only_drafts(folder)) {
+        if self.folders.iter().all(|folder| is_free(folder)) {
             return self.with_new_key(None, |cluster| cluster.found(first));
         }
         let key = fs::read_to_string(&self.key_file).ok().and_then(|text| Key::parse(&text));

@@ -232,13 +232,6 @@ pub fn withhold(path: &Path, permissions: u32) -> io::Result<()> {
     }
 }
 
-pub fn is_empty(folder: &Path) -> bool {
-    match fs::read_dir(folder) {
-        Ok(mut entries) => entries.next().is_none(),
-        Err(error) => error.kind() == io::ErrorKind::NotFound,
-    }
-}
-
 fn launch(
     words: &[String],
     log: &Path,
@@ -249,6 +242,8 @@ fn launch(
     log.set_permissions(Permissions::from_mode(0o600))?;
     let mut command = Command::new(&words[0]);
     command.args(&words[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+    // That would be the key of another cluster.
+    command.env_remove("CHOLLA_SECRET");
     adjust(&mut command)?;
     command.spawn()
 }

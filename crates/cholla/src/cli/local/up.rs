@@ -87,19 +87,14 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Gives two nodes a file to share, by which either folder can be trusted if the other is lost. More nodes would not
-/// keep it up to date, so for them it is removed.
+/// Gives two nodes a file to share, by which either folder can be trusted if the other is lost. A pair that grows needs it
+/// until it has a leader, which removes it before a third node may vote.
 fn receipt_flags(dir: &Path, nodes: usize) -> io::Result<Vec<String>> {
     let path = dir.join("receipt");
     if nodes == 2 {
         fs::File::options().create(true).append(true).mode(0o600).open(&path)?;
-        return Ok(vec!["--receipt".into(), path.display().to_string()]);
     }
-    if path.exists() {
-        fs::remove_file(path)?;
-        crate::cli::founding::sync(dir)?;
-    }
-    Ok(Vec::new())
+    Ok(if path.try_exists()? { vec!["--receipt".into(), path.display().to_string()] } else { Vec::new() })
 }
 
 /// The first voters are neighbours. Until the leader has moved them apart, one rack's loss could stop the cluster.
