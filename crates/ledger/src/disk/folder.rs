@@ -10,8 +10,7 @@ use tokio::task::spawn_blocking;
 
 use super::aside::set_aside_if_truncated;
 use super::founding::{begin_history, offline, replay, restart_history};
-use super::store::Store;
-use crate::LEDGER_FILE;
+use super::store::{FILE, Store};
 use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 
 /// The part of a data folder that has the datasets' files.
@@ -100,7 +99,7 @@ pub fn examine(dir: &Path) -> io::Result<Holding> {
 fn without_a_ledger(dir: &Path) -> Holding {
     let mut entries = std::fs::read_dir(dir.join(DATASETS_FOLDER)).into_iter().flatten().flatten();
     match entries.any(|entry| entry.path().is_file()) {
-        true => Holding::Unreadable(format!("{LEDGER_FILE} is missing, though {DATASETS_FOLDER}/ has files")),
+        true => Holding::Unreadable(format!("{FILE} is missing, though {DATASETS_FOLDER}/ has files")),
         false => Holding::Nothing,
     }
 }
