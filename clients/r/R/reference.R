@@ -86,17 +86,20 @@ reference_as_fitted <- function(fit, others, levels = cells(fit)) {
   answer(df)
 }
 
-# This, `wald_tail` and `ratio_tail` give a p-value, or else why there is none.
-tail_against <- function(against, statistic, df) {
+# This, `wald_tail` and `ratio_tail` give a p-value, or else why there is none. The `second` p-value is only evaluated if the
+# first is undecided.
+tail_against <- function(against, statistic, df, second) {
   if (!is.null(against$withheld)) return(against$withheld)
   tail <- stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
   least <- stats::pchisq(statistic, df, lower.tail = FALSE)
-  if (isTRUE(against$is_bound) && isTRUE(tail > DECISIVE && least < min(DECISIVE, tail / FAR_APART))) UNDECIDED else tail
+  if (!isTRUE(against$is_bound) || !isTRUE(tail > DECISIVE && least < min(DECISIVE, tail / FAR_APART))) return(tail)
+  if (isTRUE(second < DECISIVE)) second else UNDECIDED
 }
 
 wald_tail <- function(fit, at, statistic, ...) {
   if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
-  tail_against(reference(fit, stats::model.matrix(fit)[, !at, drop = FALSE], ...), statistic, sum(at))
+  others <- stats::model.matrix(fit)[, !at, drop = FALSE]
+  tail_against(reference(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
 }
 
 # For the interval of one coefficient, in its standard errors.
@@ -112,7 +115,7 @@ ratio_tail <- function(large, others, statistic, df) {
   if (!is.null(against$withheld)) return(against$withheld)
   rows <- sum(row_weights(large))
   wald <- if (is.finite(against$df)) rows * expm1(statistic / rows) else statistic
-  tail_against(against, wald, df)
+  tail_against(against, wald, df, random_levels_tail(large, others))
 }
 
 # A weak field hides in the terms of the mean: its estimate shrinks, and with it their standard errors.
