@@ -101,6 +101,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Two suspended voters brought an old ledger back](bug-suspended-voters.md)
 - [A restored copy took a node of the real cluster](bug-restore-drill.md)
 - [A recovery went on without a survivor that had more](bug-unheard-survivor.md)
+- [A worker of a lost recovery took the last log away](bug-rival-recoveries.md)
+- [A recovery from a deposed leader erased last copies](bug-deposed-leaders-dates.md)
+- [A ledger that had to be made on a full disk](bug-new-ledger-on-a-full-disk.md)
+- [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)
+- [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
+- [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
+- [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)
 - [The backup for going back was converted](bug-converted-backup.md)
@@ -152,7 +159,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A fit in extreme units had a bad start](bug-warm-start-in-extreme-units.md)
 - [Under REML, the gradient by a field of very long range was far off](bug-reml-gradient-of-a-long-field.md)
 - [The gradient and the standard errors of a field that is lost in rounding were wrong](bug-derivatives-below-rounding.md)
-- [A mean was refused if a term rested on flagged rows (open beyond 1e40)](bug-fewer-sound-rows-than-terms.md)
+- [A mean was refused if a term rested on flagged rows (open beyond 1e80)](bug-fewer-sound-rows-than-terms.md)
 - [A bit that flipped in a map's fitted mean gave wrong means](bug-flipped-mean-of-a-map.md)
 - [Under REML, repeated rows with unequal known noise could make the nugget's standard error far too small](bug-deviations-that-the-mean-uses-up.md)
 - [Expected standard errors scattered (mended, but for one evaluation of a large weak field)](bug-scattered-information.md)
@@ -234,6 +241,12 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 ### Hangs and losses
 
 - [Under steady replacement of nodes an evaluation never ended](bug-steady-replacement.md)
+- [Among many fits, a few seconds of work outlasted a whole fault](bug-work-crawls-among-many-fits.md)
+- [Spares on disk kept uploads and their own map from being saved](bug-spares-keep-their-room.md)
+- [A long run kept another analyst's short evaluation from its memory](bug-long-run-keeps-its-memory.md)
+- [A restart beside a voter with a closed port stopped the cluster](bug-restart-beside-a-closed-port.md)
+- [An evaluation was refused after eight cuts, though one node could hold it](bug-eight-cuts.md)
+- [The leader looked at every file for each part that it recorded](bug-parts-disturb-every-file.md)
 - [A node that got no full packets hung its evaluations](bug-wrong-mtu.md)
 - [A file could not be saved from a node that its holders could not call](bug-copies-without-a-way.md)
 - [A part that could not be fetched was called a fault in Cholla](bug-unfetched-part.md)
@@ -397,8 +410,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
-- [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
-- [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
+- [A rough anisotropic field was refused if two sites all but coincide (open far from the origin)](bug-rough-field-placed.md)
+- [Smooth panels with next to no nugget were refused (open for their maps)](bug-filter-without-fallback.md#still-open)
+- [An outage of a region got a large panel refused](bug-regional-outage.md)
+- [Solids gave way late, and were then refused](bug-solids.md)
+- [A short prediction that began as a map got no more digits](bug-short-map-without-digits.md)
 - [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
 - [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
 - [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)
@@ -463,6 +479,16 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Formulas take other hours than the data has](bug-formulas-misread-times.md)
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
+- [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
 - [Uploads of one file spoiled each other behind a closed port](bug-twin-pushes.md)
 - [A small fault in a mixing moved an answer beyond its bound](bug-small-fault-in-a-mixing.md)
+- [Parquet's categories of numbers were a trend](bug-categories-in-parquet.md)
+- [Long serial numbers merged](bug-long-serial-numbers.md)
+- [R added minutes as hours](bug-minutes-as-hours.md)
+- [Formulas compared dates as text](bug-dates-compared-as-text.md)
+- [Dots, subtracted columns and crossings in formulas](bug-dots-and-crossings.md)
+- [A fit was applied to data in other units](bug-fits-on-unlike-data.md)
+- [R could not write the night when summer time ends](bug-an-hour-twice-in-a-raster.md)
+- [One late row multiplied a period's times](bug-spacing-of-periods.md)
+- [Codes lost their zeros in R's formulas, and a named layer was passed over](bug-codes-keywords-and-layers.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use table::Clock;
 
 use super::lattice::{Lattice, SLACK, distinct};
+use super::spacing;
 use crate::cli::data::Data;
 use crate::cli::invalid;
 use crate::cli::output::{count, note};
@@ -58,10 +59,21 @@ impl Period {
         let (first, last) =
             (data.time_of(ends.0).map_err(in_period)?, data.time_of(ends.1).map_err(in_period)?);
         let midnight = data.midnight_after(ends.1).map_err(in_period)?;
-        let own = distinct(&data.dataset.columns(&[TIME.into()]).map_err(invalid)?[0]);
+        let [x, y] = if data.dataset.is_geographic() { ["lon", "lat"] } else { ["x", "y"] };
+        let mut rows = data.dataset.columns(&[x, y, TIME].map(String::from)).map_err(invalid)?;
+        let own = distinct(&rows[2]);
         let shown = own.iter().map(|&time| data.shown_at(time)).collect::<Option<Vec<_>>>();
         let step = &step.map(|step| unrounded(step, data.clock().is_some()));
-        let times = match shown.filter(|shown| follows_the_clock(&own, shown, *step)) {
+        let shown = shown.filter(|shown| follows_the_clock(&own, shown, *step));
+        if shown.is_some() {
+            rows[2].iter_mut().for_each(|time| *time = data.shown_at(*time).unwrap_or(*time));
+        }
+        if step.is_none()
+            && let Some(doubt) = spacing::doubt([&rows[0], &rows[1], &rows[2]], data.clock().is_some())
+        {
+            return Err(invalid(format!("{doubt}; give --step")));
+        }
+        let times = match shown {
             None => {
                 let times = times_within((first, last, midnight), *step, &own)?;
                 let change = data.offset_of(ends.0)?.zip(data.offset_of(ends.1)?).map_or(0, |(a, b)| a - b);
@@ -84,9 +96,26 @@ impl Period {
                     }),
                 };
                 let local = times_within((at(first), at(last), midnight.map(at)), *step, &distinct(&shown))?;
-                local.into_iter().map(back).collect::<Result<_, _>>()?
+                let times: Vec<f64> = local.into_iter().map(back).collect::<Result<_, _>>()?;
+                if step.is_none() && leaves_the_hours_of_utc(&own, &shown, &times) {
+                    return Err(invalid(
+                        "the data's times may follow UTC or their own clock, which changes before --period ends; \
+                         give --step for that clock, or write the times in UTC",
+                    ));
+                }
+                times
             }
         };
+        let is_new = |time: &f64| !own.contains(time);
+        if step.is_none()
+            && data.clock().is_some()
+            && spacing::may_be_months(&own)
+            && times.iter().any(is_new)
+        {
+            return Err(invalid(
+                "the data's times may be months apart, which differ in length; give --step, or list the times in the file for --at",
+            ));
+        }
         note(format_args!("The period has {}", count(times.len() as u64, "time")));
         Ok(Some(Self { times: data.at_times(&times)? }))
     }
@@ -130,10 +159,25 @@ fn follows_the_clock(own: &[f64], shown: &[f64], step: Option<f64>) -> bool {
         (None, Some(it), Some(step)) if it.step > HOUR => is_whole(step),
         (.., Some(step)) => is_whole(step) || step > HOUR && is_whole(1.0 / step),
         (Some(it), other, None) => {
-            is_whole(it.step) || other.is_none_or(|other| other.count > it.count + 1 && it.step > HOUR)
+            // Data that spans no change of the clock is as even on both.
+            let is_no_evener = |other: Lattice| {
+                other.count > it.count + 1 || other.count == it.count && is_whole(1.0 / it.step)
+            };
+            is_whole(it.step) || other.is_none_or(|other| it.step > HOUR && is_no_evener(other))
         }
         (None, _, None) => false,
     }
+}
+
+/// Whether the data's `own` times part the days of UTC and not those of the clock on which they are `shown`, as a
+/// forecast's do, while some of the `times` do not.
+fn leaves_the_hours_of_utc(own: &[f64], shown: &[f64], times: &[f64]) -> bool {
+    Lattice::through(own).is_some_and(|it| {
+        let parts = (1.0 / it.step).round();
+        let part_days =
+            |times: &[f64]| times.iter().all(|it| (it * parts - (it * parts).round()).abs() <= ROUNDING);
+        parts > 1.0 && part_days(own) && !part_days(shown) && !part_days(times)
+    })
 }
 
 /// Whether evenly spaced `times` may drift against a `clock` of which only some offsets are known. The offsets of the
