@@ -90,3 +90,4 @@ On four one-core nodes, a map of 120,000 sites took 9.9 s and then 4.0 s. With i
 
 The larger two had the factor's very means, so their solves were given up. We have not found whether the steps ran out or the bound stayed too wide, nor whether a later change to the far field caused it.
 The case that gave 0.12 has eleven times the nugget, and was not run again.
+The open case is `tests/bugs/numbers/the_next_hours_map_of_cities_is_a_first_map.py`.
