@@ -61,7 +61,21 @@ These are 40 fresh datasets a row, of 20 days and 160 rows. With the true covari
 In the last design the test had no power, so its large p-values said nothing. Test: `anova_misses_an_effect_of_the_day_in_degrees`.
 
 **Still open: the withheld p-values.** A fit with the days in its mean distorts the field, so we tried the covariance of a fit without them, in an F test by dense algebra. It rejected 1 of 60 flat datasets,
-but found an effect of 1.5 in none of 60: the field takes the effect over. `anova_withholds_a_plain_effect_of_the_day` is expected to fail.
+but found an effect of 1.5 in none of 60: the field takes the effect over.
+
+**The days as random effects** (`clients/r/R/levels.R`) absorb nothing, and leave one parameter to test. So where a p-value would be withheld, the cluster tests that variance by REML, and its p-value is given if it is under 0.05.
+It is for a factor of at least 8 levels, in a model without other effects. Under anisotropy it gave 0.002 for flat strips, so it is not used there. These are fresh seeds, with 160 rows:
+
+| Range; time range | Flat datasets rejected, of 100 | An effect of 1.5 is found, of 40 | Before, on other seeds | The most that a test could find |
+|---|---|---|---|---|
+| 0.05; 5 | 6 | 30 | 9 | 84% |
+| 0.12; 1 | 2 | 7 | 0 | 74% |
+| 0.3; 0.2 | 3 | 6 | 0 | 26% |
+| 1; 0.2 | 7 | | | |
+| 0.5; 0.5, with 8 days | 2 | | | |
+
+No flat dataset had p < 0.001, and each effect that was not found was withheld. The last column is Neyman and Pearson's test between Gaussian effects of that size and the flat model that is most like them, with both known.
+So in the third design no test can find most such effects. In the second one might. `anova_withholds_what_random_days_show` passes, and `anova_withholds_a_plain_effect_of_the_day`, with two of six, is expected to fail.
 
 Cost: power, in spacetime and anisotropic models. With 8 sites a day these tests are far below their level, and an effect of 3 was found in 35 of 66 datasets, where it had been in 45. More of these fits are run again by REML, and some twice.
 Of the tester's plain effects, two in three get no p-value unless the range is fixed.

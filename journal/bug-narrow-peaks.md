@@ -24,6 +24,11 @@ But of 16 such fits, six still had a peak over 0.1 higher, most at another angle
 **Tried again,** with a wider bound from the start, which mended the smoothness. A start at a ratio of 0.00001 gives that bound. Of four fits of pure noise at 100 sites, three ended 1.6 to 2.6 higher, and two of those on the new bound.
 So the bound stays. Shuffled rows changed none of the four.
 
+**Tried a third time,** by a separate climb from a tenth of the ratio and ten times the range, which counted only if it found a peak. So no fit could lose its convergence.
+Whole fits from such starts show that little is left: of five that rose, four gained 0.25 to 1.4 within two steps and nothing in four more, and one went on to other peaks, 3.6 higher.
+But in the open case the exact climb found 0.43 of the 0.45 and then stalled, after 27 evaluations. The peak is about 1e-5 radians wide there, and lies aslant both axes of the search, whose differences take steps of 1e-4.
+That was taken out too. It would likely need an axis for the angle alone, and standard errors, tests and intervals on such a space.
+
 **Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. `the_bound_on_the_ratio_hides_a_higher_peak` is expected to fail.
 
 Cost: those fits took about 60% longer. More of them now report a tiny ratio, with its warning, since that is where their likelihood is highest.

@@ -70,10 +70,19 @@ That commit has [one bound for the smoothness](bug-least-smoothness.md) and the 
 | The same on 8ffb1503, which mends that | 960,000 | All converged, and no fit was over 0.1 from either of the other two |
 | 100 screenings of each shape | 930,000 | 109 of 1,840,000 sound rows were flagged, where 117 are due, and no sound stretch. None of 4,488 faulty rows was missed, one was flagged beside them, and all settled |
 
+## Saved fits
+
+555d46dc fitted 18 models in each of the shell, Python and R, and saved them: plain, by REML with a factor, with a zero mean, on the sphere with and without anisotropy, in a solid, with known noise, anisotropic, nested, with replicates,
+with effects, with two nuggets, of logarithms with and without REML, of two pollutants, `spacetime`, `separable` and `network`. Both releases, each with its own clients, then predicted from those files at 30 sites, of which five were the data's.
+All 54 pairs were the same in every digit that was written. The changelog lists the fits whose estimates were wrong.
+
 ## What is left
 
 - Under a model that is a little off, one of 45 screenings missed a fault that had most of a short series. Its predictions there were 7 standard errors from the sound values.
-- A panel of 2,100 stations with one nearly empty hour is refused as `inaccurate` at its true parameters, with the advice to drop that hour. Its fit was stopped unfinished after several minutes.
+- A panel of 2,100 stations with one nearly empty hour is [refused as `inaccurate`](bug-filter-without-fallback.md) at its true parameters, with the advice to drop that hour. Its fit ended unconverged after five minutes, and said why.
 - Three values of 9.97e36 with a noise of 1e60 were said to keep a fit from converging. Four such fits converged to the estimates without those rows.
-- Nothing was changed in [leave-one-out's infinite variances](bug-huge-variance-left-out.md), the [gradient's bound](bug-rounding-of-a-gradients-sums.md), or [maps of values that are far too large](checks-of-the-numbers.md).
+  Four more came within 3.4% of those. Such values are 1e7 of their own errors out, so the log-likelihood is -1.5e14, and the gradient's bound is over 1e24.
+- A start by hand was said to end `network` fits 10 too low. Of 18 far starts on six panels, none was over 0.001 from the fit without one.
+- Nothing was changed in the [gradient's bound](bug-rounding-of-a-gradients-sums.md). To narrow it, the effects would have to be taken off the values before the forms are summed, which changes the check.
+- Nor in [maps of values that are far too large](checks-of-the-numbers.md). A mean's error grows with the values, and its standard error does not. At 4,000 sites, values a thousand times too large took it from 4e-12 standard errors to 4e-9, within its bound.
 - `bench/screening.py` was not run again, so the [figures on PM10](screening.md#measured) are those of the first design.

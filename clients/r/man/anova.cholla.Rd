@@ -27,4 +27,5 @@ smooth term if the field is weak. The cluster may run the larger fit again: to c
 if the mean can absorb much of the field, as a factor of regions does. A term gets no p-value if REML then finds a field
 that could mimic any effect of it. Nor does it if its levels differ, but so they would in a field that is stretched
 along them, such as one that is new each day, and the data cannot rule that out. Then fix the \code{range}, if you know it.
+Under "spacetime", such a factor is first tested as a random effect, and gets that p-value if it is under 0.05.
 }

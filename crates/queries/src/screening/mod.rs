@@ -77,6 +77,8 @@ pub struct Screening {
     has_held_out_wild_rows: bool,
     /// Each set of sensors that has been held out.
     looks: Vec<Vec<usize>>,
+    /// Until the last of those is judged: the faults from before, and each of its sensors with its shift.
+    before_sensors: Option<(Faults, Vec<(usize, f64)>)>,
     /// The places of those that are still shifted for it, with the variance of their prediction.
     apart: Vec<(Range<usize>, f64)>,
 }
@@ -136,6 +138,9 @@ impl Screening {
             return Some(Self { faults, before_crowd: None, ..self.clone() });
         }
         let mut evidence = Evidence::new(&series, (values, model), left_out, self);
+        if let Some(next) = self.taking_back(&evidence, limit) {
+            return Some(next);
+        }
         let measured = self.measured_after(&evidence);
         measured.iter().for_each(|it| evidence.measured[series.sensor_at(it.0.start)].push(it.clone()));
         let (suspects, excused): (Vec<_>, Vec<_>) =
@@ -162,6 +167,7 @@ impl Screening {
             steps: Vec::new(),
             measured,
             before_crowd: None,
+            before_sensors: None,
             ..self.clone()
         };
         chosen.iter().for_each(|suspect| next.shift(suspect, &evidence));

@@ -34,7 +34,7 @@ const MOST_NARROWINGS: usize = 3;
 /// A fault within so many rows of a crowd may be only its echo.
 const ECHO: usize = 2;
 /// Sensors that stand apart are looked for so often at most, since the farthest can hide others.
-const MOST_LOOKS: usize = 3;
+const MOST_LOOKS: usize = 5;
 /// A sensor has a term of its own in the mean, if its score is below this share of the usual one.
 const ABSORBED: f64 = 1e-3;
 
@@ -243,6 +243,10 @@ impl Screening {
                 far.extend(outer.into_iter().map(|it| it.0));
             }
         }
+        self.without_sensors(series, far)
+    }
+
+    fn without_sensors(&self, series: &Series, far: Vec<usize>) -> Option<Self> {
         let rows =
             |&sensor: &usize| series.rows[series.sensors[sensor].clone()].iter().map(|&row| row as u32);
         let (each, dropped) =
@@ -272,10 +276,12 @@ impl Screening {
             .chunk_by(|a, b| series.sensor_at(a.place) == series.sensor_at(b.place))
             .map(of_sensor)
             .collect_vec();
-        // Even a fit to the faults leaves them over one standard error. Covariates that explain a level leave less.
+        // Even a fit to the faults leaves them over one standard error.
         if self.apart.is_empty() && levels.iter().all(|&(_, error, variance)| error * error < variance) {
             return;
         }
+        self.before_sensors =
+            Some((self.faults.clone(), levels.iter().map(|it| (series.sensor_at(it.0), it.1)).collect()));
         for (place, error, variance) in levels {
             let own = &series.sensors[series.sensor_at(place)];
             match self.faults.iter_mut().rfind(|fault| fault.0 == *own) {
@@ -284,6 +290,23 @@ impl Screening {
             }
             self.apart.push((own.clone(), variance));
         }
+    }
+
+    /// What follows that round, unless all those shifts are over their limits. They hold only together: one that stayed alone
+    /// would make the others look wrong. So all are taken back, and the sensors that passed are held out by themselves.
+    pub(super) fn taking_back(&self, evidence: &Evidence, limit: f64) -> Option<Self> {
+        let (faults, shifts) = self.before_sensors.clone()?;
+        let passes = |&&(sensor, shift): &&(usize, f64)| {
+            let own = &evidence.series.sensors[sensor];
+            shift.abs()
+                > evidence.judge(sensor, own, [evidence.sum(own), evidence.of_known[own]], limit).on_limit
+        };
+        let passed = shifts.iter().filter(passes).map(|it| it.0).collect_vec();
+        (passed.len() < shifts.len()).then(|| {
+            let mut next = Self { faults, before_sensors: None, ..self.clone() };
+            next.apart.truncate(self.apart.len() - shifts.len());
+            next.without_sensors(evidence.series, passed).unwrap_or(next)
+        })
     }
 }
 
