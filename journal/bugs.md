@@ -101,6 +101,13 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Two suspended voters brought an old ledger back](bug-suspended-voters.md)
 - [A restored copy took a node of the real cluster](bug-restore-drill.md)
 - [A recovery went on without a survivor that had more](bug-unheard-survivor.md)
+- [A worker of a lost recovery took the last log away](bug-rival-recoveries.md)
+- [A recovery from a deposed leader erased last copies](bug-deposed-leaders-dates.md)
+- [A ledger that had to be made on a full disk](bug-new-ledger-on-a-full-disk.md)
+- [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)
+- [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
+- [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
+- [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)
 - [The backup for going back was converted](bug-converted-backup.md)
@@ -152,7 +159,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A fit in extreme units had a bad start](bug-warm-start-in-extreme-units.md)
 - [Under REML, the gradient by a field of very long range was far off](bug-reml-gradient-of-a-long-field.md)
 - [The gradient and the standard errors of a field that is lost in rounding were wrong](bug-derivatives-below-rounding.md)
-- [A mean was refused if a term rested on flagged rows (open beyond 1e40)](bug-fewer-sound-rows-than-terms.md)
+- [A mean was refused if a term rested on flagged rows (open beyond 1e80)](bug-fewer-sound-rows-than-terms.md)
 - [A bit that flipped in a map's fitted mean gave wrong means](bug-flipped-mean-of-a-map.md)
 - [Under REML, repeated rows with unequal known noise could make the nugget's standard error far too small](bug-deviations-that-the-mean-uses-up.md)
 - [Expected standard errors scattered (mended, but for one evaluation of a large weak field)](bug-scattered-information.md)
@@ -183,7 +190,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A rare level got a fit of millions of rows refused](bug-rare-level-in-a-sample.md)
 - [A fit missed a narrow peak in the angle (mended, but for the ratio's bound)](bug-narrow-peaks.md)
 - [R found effects of patches, regions, days and stations in flat data](bug-patches-in-a-weak-field.md)
-- [A fit of a strong trend does not converge (open)](bug-endless-range.md)
+- [A fit of a strong trend did not converge (mended up to 2,000 sites)](bug-endless-range.md)
 - [A fit at isotropy tried one point five times, and gave up](bug-repeated-step-at-the-tip.md)
 - [R found effects of days in a spacetime model, and of strips under anisotropy](bug-days-and-strips.md)
 - [Profile intervals that ended on a plateau](bug-intervals-on-a-plateau.md)
@@ -403,8 +410,11 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One remote site, or far-apart towns, got a large dataset refused](bug-remote-sites.md)
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
-- [A rough anisotropic field was refused if two sites all but coincide (open if very rough)](bug-rough-field-placed.md)
-- [Smooth panels with next to no nugget are refused (open)](bug-filter-without-fallback.md#still-open)
+- [A rough anisotropic field was refused if two sites all but coincide (open far from the origin)](bug-rough-field-placed.md)
+- [Smooth panels with next to no nugget were refused (open for their maps)](bug-filter-without-fallback.md#still-open)
+- [An outage of a region got a large panel refused](bug-regional-outage.md)
+- [Solids gave way late, and were then refused (open for the hardest)](bug-solids.md)
+- [A short prediction that began as a map got no more digits](bug-short-map-without-digits.md)
 - [Datasets in many parts used up a node's memory and its open files](bug-files-in-use.md)
 - [The ledger took its voters beyond their memory](bug-ledgers-memory.md)
 - [Nothing stopped a search, or a single task, that outgrew its forecast](bug-outgrown-forecasts.md)
@@ -469,6 +479,14 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Formulas take other hours than the data has](bug-formulas-misread-times.md)
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
+- [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
+- [New sites over HTTP were checked less than data](bug-unchecked-new-sites.md)
+- [A pair that had lost a folder could not grow](bug-growing-pair-lost-its-receipt.md)
+- [A backup refused a fresh disk, and its own leavings](bug-folders-taken-for-used.md)
+- [Variances outlasted a dataset whose file another owner had](bug-variances-of-a-shared-file.md)
+- [A cluster's key in the environment hung a local fit](bug-inherited-key.md)
+- [One start with a clock ahead misdated every later fit](bug-misdated-fits.md)
+- [A cancelled Slurm job left a node on its port](bug-node-outlives-slurm-job.md)
 - [Uploads of one file spoiled each other behind a closed port](bug-twin-pushes.md)
 - [A small fault in a mixing moved an answer beyond its bound](bug-small-fault-in-a-mixing.md)
 - [Parquet's categories of numbers were a trend](bug-categories-in-parquet.md)
@@ -478,4 +496,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Dots, subtracted columns and crossings in formulas](bug-dots-and-crossings.md)
 - [A fit was applied to data in other units](bug-fits-on-unlike-data.md)
 - [R could not write the night when summer time ends](bug-an-hour-twice-in-a-raster.md)
+- [One late row multiplied a period's times](bug-spacing-of-periods.md)
+- [Codes lost their zeros in R's formulas, and a named layer was passed over](bug-codes-keywords-and-layers.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

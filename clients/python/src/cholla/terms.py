@@ -3,6 +3,7 @@
 import ast
 import builtins
 import itertools
+import keyword
 import re
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -23,6 +24,7 @@ from .table import numeric
 UNKNOWN_LEVEL = "a factor has a value that is not among its levels in the data"
 # A string, or a column's name in backticks.
 QUOTED = r"""("[^"]*"|'[^']*')|`([^`]*)`"""
+WORDS_OF_EXPRESSIONS = {"and", "or", "not", "in", "is", "if", "else", "for", "lambda", "True", "False", "None"}
 
 
 class Columns:
@@ -76,6 +78,7 @@ class Formula:
         dotted = {name for name in columns if "." in name and name.partition(".")[0] not in [*columns, "np", ""]}
         text = re.sub(rf"{QUOTED}|(?<![\w.])[^\W\d][\w.]*", lambda it: f"`{it[0]}`" if it[0] in dotted else it[0], text)
         try:
+            text = _without_keywords(text, columns)
             # A dot stands for the columns that have a name, and that the response is not made of.
             response = getattr(formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": ["_"]}), "lhs", None)
             taken = {"", *(name for name, _ in (_uses(response) if isinstance(response, formulaic.SimpleFormula) else ()))}
@@ -89,6 +92,8 @@ class Formula:
         self._left, self._right = sides
         self._left_tokens = list(itertools.takewhile(lambda it: not _has_tilde(it), tokenize(text)))
         self._right_tokens = [it.token for it in tokenize(text)][len(self._left_tokens) :]
+        for name in (it.token for it in tokenize(text) if it.kind.value == "name" and it.token not in [*columns, *left, *right, "."]):
+            raise InvalidInput(f"there is no column {name!r}, so the formula cannot take it out; the columns are {columns}")
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
                 raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
@@ -156,6 +161,15 @@ def names_in(text: Any) -> list[Any]:
     return [it[2] or it[0] for it in re.finditer(rf"{QUOTED}|[^\W\d][\w.]*+(?!\s*\()", text) if not it[1]]
 
 
+def _without_keywords(text: str, columns: Sequence[str]) -> str:
+    """Within a call, Python would take a column such as `yield` for its own word."""
+    words = set(columns) & set(keyword.kwlist) - WORDS_OF_EXPRESSIONS
+    for call in [it.token for it in tokenize(text) if it.kind.value == "python"] if words else []:
+        quoted = re.sub(rf"{QUOTED}|(?<![\w.])\w+", lambda it: f"Q({name!r})" if (name := it[2] or it[0]) in words else it[0], call)
+        text = text.replace(call, quoted)
+    return text
+
+
 def _uses(side: Any) -> Iterator[tuple[str, Use]]:
     """The names in one side of a formula, but for those of the functions that it calls."""
     for factor in (factor for term in side for factor in term.factors):
@@ -181,19 +195,22 @@ def _refuse_bare_arithmetic(tokens: list[str], factors: set[str]) -> None:
 
 def _refuse_squares(tokens: Iterator[str]) -> tuple[set[str], bool]:
     """Refuses a term that is crossed with itself, unless by two sums. Returns the terms up to a closing bracket, and whether they are a sum."""
-    terms, product, is_sum = set[str](), list[tuple[set[str], bool]](), False
+    terms, product, is_sum, is_joint = list[set[str]](), list[tuple[set[str], bool]](), False, False
     for token in itertools.takewhile(lambda it: it != ")", tokens):
         if token in ("*", ":"):
+            # The parts of `a:b` are no terms of their own.
+            if is_joint := token == ":":
+                terms[-1:] = [set()]
             continue
         if token[0] in "+-/^*~" or token == "in":
-            product, is_sum = [], is_sum or token[0] in "+-"
+            product, is_sum, is_joint = [], is_sum or token[0] in "+-", False
             continue
         own, is_own_sum = _refuse_squares(tokens) if token == "(" else ({token}, False)
         for shared in (name for others, are_sum in product if not (are_sum and is_own_sum) for name in own & others):
             raise InvalidInput(f"between terms, `*` is no arithmetic, and makes no square of {shared!r}; put that in `I()`, as in 'I(height ** 2)'")
         product.append((own, is_own_sum))
-        terms |= own
-    return terms, is_sum
+        terms.append(set() if is_joint else own)
+    return set().union(*terms), is_sum
 
 
 def _has_tilde(token: Any) -> bool:
@@ -303,6 +320,9 @@ def _materializer(terms: Any, frame: pd.DataFrame) -> Any:
     aliases = {name: f"_{name.encode().hex()}" for name, it in plain.items() if list(plain.values()).count(it) > 1}
     frame = frame.drop(columns=list(set(plain.values()) - used), errors="ignore").assign(**{it: frame[name] for name, it in aliases.items()})
     materializer = PandasMaterializer(frame.reset_index(drop=True), context={})
+    # NumPy's text is a factor too.
+    is_factor = materializer._is_categorical
+    materializer._is_categorical = lambda it: (isinstance(it, np.ndarray) and it.dtype.kind == "U") or is_factor(it)
     if aliases:
         evaluate = materializer._evaluate
         materializer._evaluate = lambda text, *rest: evaluate(re.sub(QUOTED, lambda it: aliases.get(it[2], it[0]), text), *rest)

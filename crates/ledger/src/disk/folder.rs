@@ -8,10 +8,13 @@ use std::path::{Path, PathBuf};
 use record::DiskId;
 use tokio::task::spawn_blocking;
 
+use super::aside::set_aside_if_truncated;
 use super::founding::{begin_history, offline, replay, restart_history};
-use super::store::Store;
+use super::store::{FILE, Store};
 use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 
+/// The part of a data folder that has the datasets' files.
+pub const DATASETS_FOLDER: &str = "datasets";
 /// Earlier releases put this file in the folders of a cluster that they had halted.
 const HALTED: &str = "second-cluster";
 
@@ -19,6 +22,7 @@ const HALTED: &str = "second-cluster";
 #[derive(Default)]
 pub struct Folder {
     dir: PathBuf,
+    pub(crate) is_new: bool,
     cluster: Option<ClusterId>,
     /// A member whose disk is full or failing starts without one.
     pub(crate) store: Option<Store>,
@@ -28,11 +32,12 @@ impl Folder {
     /// Opens the ledger's file, and fails if the folder does not go with what the node was started with.
     pub async fn open(dir: &Path, launch: Launch) -> io::Result<Self> {
         tokio::fs::create_dir_all(dir).await?;
-        if !Store::exists(dir) {
+        let is_new = !Store::exists(dir);
+        if is_new {
             // A node that is started too soon must leave no file in the way of `cholla init`.
-            decide(launch, &Holding::Nothing).map_err(io::Error::other)?;
+            decide(launch, &without_a_ledger(dir)).map_err(io::Error::other)?;
         }
-        Store::set_aside_if_truncated(dir);
+        set_aside_if_truncated(dir);
         let (holding, store) = match open_store(dir).await {
             Ok(store) => (holding(dir, &store), Some(store)),
             Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
@@ -41,7 +46,7 @@ impl Folder {
             Err(error) => (Holding::Unreadable(error.to_string()), None),
         };
         let cluster = close_if_refused(launch, &holding, store.as_ref()).await?;
-        Ok(Self { dir: dir.to_owned(), cluster, store })
+        Ok(Self { dir: dir.to_owned(), is_new, cluster, store })
     }
 
     /// The cluster whose member the node is, or `None` if it is a cluster of one.
@@ -88,6 +93,15 @@ pub fn examine(dir: &Path) -> io::Result<Holding> {
         return Ok(Holding::Nothing);
     }
     offline(dir, async |store| Ok(holding(dir, store)))
+}
+
+/// Datasets show that the folder has had a ledger.
+fn without_a_ledger(dir: &Path) -> Holding {
+    let mut entries = std::fs::read_dir(dir.join(DATASETS_FOLDER)).into_iter().flatten().flatten();
+    match entries.any(|entry| entry.path().is_file()) {
+        true => Holding::Unreadable(format!("{FILE} is missing, though {DATASETS_FOLDER}/ has files")),
+        false => Holding::Nothing,
+    }
 }
 
 async fn open_store(dir: &Path) -> io::Result<Store> {

@@ -2,12 +2,14 @@
 //! Nothing here calls another node.
 
 pub mod archive;
+pub mod aside;
 mod checked;
 pub mod draft;
 pub mod folder;
 pub mod founding;
 mod log;
 pub mod machine;
+pub mod origin;
 mod pulse;
 pub mod receipt;
 pub mod reserve;

@@ -23,16 +23,15 @@ use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 use twox_hash::XxHash3_64;
 
+use super::aside::{DAMAGED, set_aside};
 use super::checked::CheckedFile;
+use super::origin::Origin;
 use super::pulse::Pulse;
-use super::reserve::{Gauge, Reserve};
-use crate::directory::Directory;
+use super::reserve::{Gauge, Reserve, is_lack_of_room};
+use crate::directory::{Directory, Lineage};
 use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
 pub const FILE: &str = "ledger.redb";
-/// A file that cannot be used is renamed, never deleted: it may hold the last copy of something.
-const DAMAGED: &str = "ledger.damaged";
-const SUPERSEDED: &str = "ledger.superseded";
 
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const FENCES: TableDefinition<&[u8], Raising> = TableDefinition::new("fences");
@@ -52,11 +51,15 @@ pub struct Contents {
     pub disk: Option<DiskId>,
     /// The address at which this folder last was a member.
     pub address: Option<SocketAddr>,
+    /// The file in which this log was last known to be up to date.
+    pub origin: Option<Origin>,
     pub directory: Directory,
     pub vote: Option<Vote>,
     pub fences: Fences,
     /// The node that [refuses](super::dissent) this log's recovery.
     pub objector: Option<SocketAddr>,
+    /// The last recovery that this log has refused.
+    pub refused: Option<Lineage>,
     pub purged: Option<LogId>,
     pub log: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, Bytes)>,
@@ -64,7 +67,7 @@ pub struct Contents {
     pub snapshot_checksum: u64,
     /// With their lengths in the file.
     pub pages: BTreeMap<PageId, usize>,
-    /// The last index that Raft knows to be committed. It goes into the directory with the next entries, for no sync of its own.
+    /// The last index of this log that Raft knows to be committed. It is written with the next entries, for no sync of its own.
     pub committed: u64,
 }
 
@@ -72,13 +75,16 @@ pub struct Contents {
 pub enum Write {
     Disk(DiskId),
     Address(SocketAddr),
+    Origin(Origin),
     Directory(Directory),
     Vote(Vote),
     Objector(Option<SocketAddr>),
+    Refused(Lineage),
     Fence(SocketAddr, Raising),
     /// Does nothing if the fence has been raised again since.
     Lift(SocketAddr, Raising),
     Append(Vec<Entry>),
+    Committed(u64),
     TruncateFrom(u64),
     Purge(LogId),
     Snapshot(SnapshotMeta, Bytes),
@@ -100,6 +106,7 @@ pub struct Store {
     jobs: mpsc::Sender<Job>,
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
     pub scarred: bool,
+    pub origin: Origin,
     pub pulse: Pulse,
     gauge: Arc<Gauge>,
 }
@@ -147,13 +154,16 @@ impl Contents {
             Write::Disk(disk) => self.disk = Some(disk),
             Write::Directory(directory) => self.directory = directory,
             Write::Address(address) => self.address = Some(address),
+            Write::Origin(origin) => self.origin = Some(origin),
             Write::Objector(objector) => self.objector = objector,
+            Write::Refused(recovery) => self.refused = Some(recovery),
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
             Write::Lift(voter, raising) => {
                 return self.fences.get(&voter) == Some(&raising) && self.fences.remove(&voter).is_some();
             }
             Write::Append(entries) => self.log.extend(entries.into_iter().map(|e| (e.log_id.index, e))),
+            Write::Committed(index) => self.committed = index,
             Write::Page(id, packed) => drop(self.pages.insert(id, packed.len())),
             Write::DropPages(ids) => ids.iter().for_each(|id| _ = self.pages.remove(id)),
             Write::TruncateFrom(index) => drop(self.log.split_off(&index)),
@@ -175,17 +185,28 @@ impl Store {
     /// Opens the folder's file, setting it aside and starting a blank one if it is damaged. Blocks.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (path, pulse) = (dir.join(FILE), Pulse::default());
-        let (database, contents) = match load(&path, &pulse) {
+        // A file that could not be made, as on a full disk, must not pass for a damaged one later.
+        let create = || {
+            load(&path, &pulse).inspect_err(|error| {
+                if is_lack_of_room(error) {
+                    drop(fs::remove_file(&path));
+                }
+            })
+        };
+        let is_written =
+            path.metadata().map_or_else(|it| it.kind() != io::ErrorKind::NotFound, |it| it.len() > 0);
+        let (database, contents) = match if is_written { load(&path, &pulse) } else { create() } {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::error!(%error, "the ledger's file is damaged; it is set aside as {DAMAGED}");
                 set_aside(dir, DAMAGED)?;
-                load(&path, &pulse)?
+                create()?
             }
             loaded => loaded?,
         };
         // The file's name must survive a power cut too, and so must the folder's.
         fs::File::open(dir)?.sync_all()?;
         drop(fs::File::open(dir.join("..")).and_then(|parent| parent.sync_all()));
+        let origin = Origin::of(&path)?;
         let (jobs, queue) = mpsc::channel(QUEUED_WRITES);
         let is_only_copy = contents.directory.voters.len() == 1;
         let (reserve, has_log) = (Reserve::of(&path, pulse.clone())?, contents.last_log_id().is_some());
@@ -193,7 +214,12 @@ impl Store {
         let writer = move || write_all(database, queue, is_only_copy, (reserve, has_log));
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, pulse, gauge })
+        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, origin, pulse, gauge })
+    }
+
+    /// Whether the file is a [copy](super::origin) that has not caught up yet.
+    pub fn is_a_copy(&self) -> bool {
+        self.contents().origin.is_some_and(|noted| noted != self.origin)
     }
 
     /// Whether the disk is too full for the file's [reserve](super::reserve).
@@ -229,19 +255,6 @@ impl Store {
         fs::File::create_new(dir.join(FILE)).map(drop)
     }
 
-    /// For a node's start, at which a file of no length would be taken for a new one.
-    pub fn set_aside_if_truncated(dir: &Path) {
-        if fs::metadata(dir.join(FILE)).is_ok_and(|file| file.is_file() && file.len() == 0) {
-            // If it cannot be renamed, it cannot be written either.
-            drop(set_aside(dir, DAMAGED));
-        }
-    }
-
-    /// Sets aside a closed file whose lineage has been replaced.
-    pub fn supersede(dir: &Path) -> io::Result<()> {
-        set_aside(dir, SUPERSEDED)
-    }
-
     pub fn exists(dir: &Path) -> bool {
         dir.join(FILE).exists()
     }
@@ -267,11 +280,12 @@ impl Store {
     pub async fn submit(&self, mut writes: Vec<Write>, done: Done) -> io::Result<()> {
         let permit = self.jobs.reserve().await.map_err(|_| closed())?;
         let mut contents = self.contents();
-        if contents.committed > contents.directory.witnessed && matches!(writes[..], [Write::Append(_)]) {
-            writes.push(Write::Directory(Directory {
-                witnessed: contents.committed,
-                ..contents.directory.clone()
-            }));
+        if matches!(writes[..], [Write::Append(_)]) {
+            let Contents { committed, ref directory, .. } = *contents;
+            writes.push(Write::Committed(committed));
+            if committed > directory.witnessed {
+                writes.push(Write::Directory(Directory { witnessed: committed, ..directory.clone() }));
+            }
         }
         writes.retain(|write| contents.take_in(write.clone()));
         permit.send(Job::Write(writes, done));
@@ -303,16 +317,6 @@ impl Store {
     }
 }
 
-/// Gives the file this name, with a number after it if an earlier file has the name.
-fn set_aside(dir: &Path, name: &str) -> io::Result<()> {
-    let (mut place, mut number) = (dir.join(name), 1);
-    while place.exists() {
-        number += 1;
-        place = dir.join(format!("{name}.{number}"));
-    }
-    fs::rename(dir.join(FILE), place)
-}
-
 fn closed() -> io::Error {
     io::Error::other("the ledger's file is closed")
 }
@@ -323,7 +327,7 @@ pub(super) fn database_in(file: CheckedFile) -> Result<Database, redb::Error> {
 }
 
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
-fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
+pub(super) fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
         let database = database_in(CheckedFile::open(path, pulse.clone())?)?;
         upgrade(&database)?;
@@ -412,7 +416,10 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "directory" => contents.directory = parse(value.value())?,
             "vote" => contents.vote = Some(parse(value.value())?),
             "address" => contents.address = Some(parse(value.value())?),
+            "origin" => contents.origin = Some(parse(value.value())?),
             "objector" => contents.objector = parse(value.value())?,
+            "refused" => contents.refused = Some(parse(value.value())?),
+            "committed" => contents.committed = parse(value.value())?,
             "purged" => contents.purged = Some(parse(value.value())?),
             "snapshot_meta" => {
                 let snapshot = values.get("snapshot")?.ok_or(redb::Error::Corrupted("no snapshot".into()))?;
@@ -509,7 +516,10 @@ pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool
             Write::Disk(disk) => ("disk", encode(&disk)),
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Address(address) => ("address", encode(&address)),
+            Write::Origin(origin) => ("origin", encode(&origin)),
             Write::Objector(objector) => ("objector", encode(&objector)),
+            Write::Refused(recovery) => ("refused", encode(&recovery)),
+            Write::Committed(index) => ("committed", encode(&index)),
             Write::Vote(vote) => ("vote", encode(&vote)),
             Write::Snapshot(meta, bytes) => {
                 values.insert("snapshot_meta", &*encode(&meta))?;
@@ -577,7 +587,7 @@ mod tests {
     async fn reading_a_backup_back_leaves_it_in_the_format_of_the_release_that_wrote_it() {
         let dir = tempfile::tempdir().unwrap();
         let (store, path) = (Store::open(dir.path()).unwrap(), dir.path().join(FILE));
-        let lineage = Some(crate::directory::Lineage::new(crate::ClusterId(1)));
+        let lineage = Some(Lineage::new(crate::ClusterId(1)));
         store.write(vec![Write::Directory(Directory { lineage, ..Directory::default() })]).await.unwrap();
         store.close().await;
         let database = Database::open(&path).unwrap();

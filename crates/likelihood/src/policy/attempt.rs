@@ -59,7 +59,7 @@ pub struct Attempt {
     /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Self::counted) them.
     pub(crate) only_counts: bool,
     /// What the earlier rounds of a [screening](Request::screen) have found.
-    pub(crate) screening: Screening,
+    pub(crate) screening: Box<Screening>,
     /// For the rows or the sites that an earlier round could not leave out.
     pub(crate) replacements: Replacements,
     /// If it is at a [hold-out](super::hold_out): the attempt that wants that, and the number of the dataset's rows.
@@ -86,12 +86,13 @@ pub struct Attempt {
     pub(crate) overrides: Overrides,
 }
 
-/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance.
+/// A prediction that passed its check is made again with more digits, if rounding may have spoilt a small variance. Likewise a
+/// large panel whose windows have failed goes to the filter, and a solid to the whole factor. The cluster may be too small for each.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Digits {
     /// That has not happened.
     AsNeeded,
-    /// It has, and the attempt that passed was like this.
+    /// It has, and the attempt before was like this.
     More { method: Method, budget: Budget, nth: u32, memory_factor: f64 },
     /// The cluster could not afford them.
     Forgone,
@@ -136,7 +137,7 @@ impl Attempt {
             levels: 0,
             panel: PanelSize::guess(Census { rows: n, repeats: 0, checks_labels: true }),
             only_counts: false,
-            screening: Screening::default(),
+            screening: Box::default(),
             replacements: Replacements::default(),
             serves: None,
             keeping: Keeping::Nothing,
@@ -286,10 +287,10 @@ impl Attempt {
         self.algorithm().predicts() == Predicts::WithEveryQuery
     }
 
-    /// What is left to try on so many `sites`, if it fails with a budget of zero. A map has nothing.
+    /// What is left to try on so many `sites`, if it fails with a budget of zero. A large map has nothing.
     pub(crate) fn last_resort(&self, sites: usize) -> Option<(Method, Budget)> {
         let fallback = self.algorithm().fallback(0.0, None);
-        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites) && !self.maps())
+        fallback.filter(|&(method, _)| algorithm(method).accepts(&self.request, sites))
     }
 
     /// Gives a small problem the levels of a large one, for the simulator.
@@ -363,7 +364,7 @@ impl Attempt {
 
     /// What follows a refusal, if that may be for the lack of the rows that its screening has dropped.
     pub(crate) fn keeping_all_rows(&self) -> Option<Self> {
-        let again = || Self { screening: self.screening.keeping_all_rows(), ..self.clone() };
+        let again = || Self { screening: self.screening.keeping_all_rows().into(), ..self.clone() };
         self.screening.drops_rows().then(again)
     }
 
@@ -377,7 +378,7 @@ impl Attempt {
         let next =
             self.screening.after(left_out, (rows.values(), &self.marked(rows)?), &self.request.model, limit);
         // Its values depend on this round's probes, so it needs others.
-        Ok(next.map(|screening| Self { screening, nth: self.nth + 1, ..self.clone() }))
+        Ok(next.map(|it| Self { screening: it.into(), nth: self.nth + 1, ..self.clone() }))
     }
 
     pub(crate) fn marked(&self, rows: &Dataset) -> Result<MarkedSites, MeanError> {
@@ -412,6 +413,10 @@ impl Attempt {
             Reason::Inaccurate { bound } if retry.method == self.method => bound,
             _ => 0.0,
         };
+        let is_miss = |retry: &&Retry| {
+            retry.method == self.method
+                && matches!(retry.reason, Reason::Inaccurate { .. } | Reason::Pivot | Reason::Unpredictable)
+        };
         Job {
             request: &self.request,
             sites,
@@ -420,10 +425,17 @@ impl Attempt {
             budget: self.budget,
             probes: self.probes(),
             deflates: self.deflates,
+            insists: self.insists(),
             maps: self.maps(),
+            misses: self.retries.iter().filter(is_miss).count(),
             widest_miss: self.retries.iter().map(miss).fold(0.0, f64::max),
             overrides: self.overrides,
         }
+    }
+
+    /// See [`Job::insists`].
+    pub(crate) fn insists(&self) -> bool {
+        self.digits == Digits::Forgone && self.has_hierarchy()
     }
 
     pub(crate) fn algorithm(&self) -> &'static dyn Algorithm {

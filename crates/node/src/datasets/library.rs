@@ -32,7 +32,7 @@ use crate::memory::Account;
 use crate::shares::Shares;
 
 /// Where the files are, in a data folder and in a backup.
-pub const FOLDER: &str = "datasets";
+pub const FOLDER: &str = ledger::DATASETS_FOLDER;
 /// Threads that read or prepare datasets, beyond one for each worker. An analyst may have one more than the workers,
 /// so the system shares the cores about evenly between the analysts, and a long reading holds up only its owner.
 const FURTHER_SCANS: u64 = 16;
@@ -71,6 +71,7 @@ impl Datasets {
         account: Arc<Account>,
         threads: usize,
     ) -> Self {
+        let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let (files, doubted) =
             Files::start(endpoint.clone(), Disk::open(folder).leaving_room(), account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
@@ -90,7 +91,7 @@ impl Datasets {
             cache,
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
-            repairs: Repairs::default(),
+            repairs,
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,

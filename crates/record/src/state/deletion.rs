@@ -38,7 +38,10 @@ impl State {
         let file = self.files.entry(hash).or_default();
         file.datasets.remove(&owner);
         let charge = file.charge();
-        if !file.is_wanted() {
+        if file.is_wanted() {
+            // Nodes may keep things for the dataset, apart from its file.
+            self.order_sweep();
+        } else {
             self.condemn(hash);
         }
         self.refund(&owner, &dataset_cost(charge));
@@ -110,6 +113,16 @@ impl State {
         {
             self.condemn(hash);
         }
+    }
+
+    /// For a recovery. Notes the files that would go without a deletion, though the lost part of the log may have made
+    /// lasting datasets of them.
+    pub fn cut_off_passing_files(&mut self) {
+        let datasets = self.lent.keys().chain(self.provisional.keys());
+        let mut passing = Vec::from_iter(datasets.flat_map(|&id| self.with_parts(self.dataset(id).hash)));
+        passing.extend(self.unfinished.values().flat_map(|upload| upload.parts.iter().flatten()));
+        passing.extend(self.expected_uploads.keys());
+        self.cut_off_uploads.extend(passing);
     }
 
     /// Those of these files that no dataset, upload or backup needs. Files of which the record knows nothing are
