@@ -350,3 +350,6 @@ It is stricter: it always makes 45,000 rounds, where the clock could end it at 3
 | `test_unused_columns_take_no_memory` | Stricter: the shell has 100 MB again. It sends five parts at once where it sent eight, and grew by 75 to 81 MB in five runs. The cost on a fast network was not measured |
 | ten rows of `test_rasters.py`; `ordered_categories_are_compared_as_text` | Stricter: they demand the answer where a refusal passed |
 | `a_nodata_that_looks_like_data_is_fitted`, `a_rounded_mean_without_a_name_is_fitted` | Their inputs are now refused, and moved to cases of their own. Each has a new input that a sound one equals, and is still expected to fail |
+
+`test_a_key_that_has_expired_does_not_give_away_its_first_token` once failed in its set-up, at a load of 160: 366 of its 106,000 requests were not accepted, and it did not keep their answers.
+A pause of 12 s gets a few the retryable `unavailable`, from 1503f7b6 too, so we take a stall for the cause. The set-up now sends those once more. All must still be accepted, and the verdict is as it was.

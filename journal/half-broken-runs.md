@@ -40,6 +40,15 @@ These later runs shared five cores, two at a time and with other work, at a load
 All four long runs kept `nodes_return`, lost nothing and gave no wrong answer. **Each on three nodes broke `work_goes_on`** once or twice, always for the client whose log-likelihood is near zero and needs the dearest methods. In the first, such evaluations took up to 163 s for 3 or 4 s of processor time.
 In the second, one that had asked for one node was refused in the churn, which broke two more rules. [That is mended](bug-steady-replacement.md), but only a unit test shows it.
 
+## On cores of their own
+
+Each of these had five cores to itself, and was run once. The first came before [the change to the workers' shares](bug-work-crawls-among-many-fits.md), so crowding had been a cause too.
+
+| Faults | Nodes, threads | Seed | Commit | Saved | Rules kept |
+|---|---|---|---|---|---|
+| 30 minutes of the long list | 3, 1 | 779796 | 1503f7b6 | 58,210 | 24 of 24 |
+| 30 minutes of all | 3, 2 | 849286 | c7743a88 | 48,131 | 24 of 24 |
+
 ## Old sightings, tried again
 
 | Seen once | Tried | Verdict |

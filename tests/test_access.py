@@ -53,16 +53,23 @@ def use_keys(cluster, count, connections=250):
     url, body = urlsplit(cluster.urls[0]), json.dumps({"dataset": cluster.upload(sites(5))})
     head = f"POST /v1/fits HTTP/1.1\r\nHost: cholla\r\nAuthorization: Bearer {cluster.token}\r\n"
 
-    def converse(first):
-        keys = range(first, count, connections)
+    def converse(keys):
         ends = ["\r\n"] * (len(keys) - 1) + ["Connection: close\r\n\r\n"]
         requests = (f"{head}Idempotency-Key: {k}\r\nContent-Length: {len(body)}\r\n{e}{body}" for k, e in zip(keys, ends))
         with socket.create_connection((url.hostname, url.port)) as connection:
             connection.sendall("".join(requests).encode())
-            return connection.makefile("rb").read().count(b"HTTP/1.1 200")
+            answers = connection.makefile("rb").read().split(b"HTTP/1.1 ")[1:]
+        return [int(answer[:3]) for answer in answers]
+
+    def count_accepted(first):
+        """A stall of some seconds gets a request the advice to try again, which is followed once."""
+        keys = range(first, count, connections)
+        statuses = converse(keys)
+        stalled = [key for key, status in zip(keys, statuses) if status == 503]
+        return (statuses + (converse(stalled) if stalled else [])).count(200)
 
     with ThreadPoolExecutor(connections) as pool:
-        assert sum(pool.map(converse, range(connections))) == count
+        assert sum(pool.map(count_accepted, range(connections))) == count
 
 
 def test_a_key_that_has_expired_does_not_give_away_its_first_token(tmp_path):
