@@ -157,7 +157,7 @@ def left_out_as_it_is(cluster, dense, fields):
     return cluster.evaluate(cluster.new_fit(dataset), dense.parameters, **fields)["prediction"]
 
 
-@pytest.mark.parametrize("column, size", [("value", 1e8), ("height", 1e5)])
+@pytest.mark.parametrize("column, size", [("value", 1e3), ("value", 1e8), ("height", 1e5)])
 def test_a_site_that_is_far_from_the_others_is_left_out_as_well(cluster, column, size):
     dense, fields = with_a_far_site(column, size)
     found = left_out_as_it_is(cluster, dense, fields)

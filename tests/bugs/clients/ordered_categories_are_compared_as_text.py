@@ -30,6 +30,8 @@ with node() as folder:
     assert_logliks(logliks(folder, "parts", "grade"), Dense(table, design=np.eye(3)[codes]).loglik)
     design = np.c_[np.ones(60), codes > 0]
     for path in "parts/a.parquet", "parts":
+        loglik = unless_refused(lambda path=path: cholla.Model(folder / path, FORMULA).loglik(PARAMETERS))
+        findings.loglik(f"Python, {path}", loglik, Dense(table, design=design).loglik)
         for door, found in means(path).items():
             findings.means(f"{door}, {path}", found, Dense(table, design=design).predict(table, design)[0])
     turned = table.grade.cat.reorder_categories(table.grade.cat.categories[::-1])

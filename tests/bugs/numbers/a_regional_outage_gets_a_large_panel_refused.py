@@ -19,4 +19,4 @@ with one_node("2GiB") as cluster:
     assert evaluated()["state"] == "saved"
     answer = evaluated(lambda x, hour: (x < 0.3) & (hour >= 3) & (hour < 7))
 
-verdict(answer.get("report", {}).get("method") != "kronecker", outcome(answer))
+verdict(answer["state"] != "saved" or answer["report"]["method"] != "kronecker", outcome(answer))
