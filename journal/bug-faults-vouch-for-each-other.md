@@ -24,7 +24,7 @@
 | 40 | one day, +60 | 38, 40, 37, 39 | the same |
 
 **Found by independent testing of this fix.** Sound stations on mountains, with the height in the mean, were flagged whole. They were shifted together to the lowlands' poor prediction, but withdrawn one by one, and each was then wrong beside the other.
-Such shifts now stand or fall together (`taking_back`; `numbers/a_screening_flags_sound_stations_on_mountains`).
+Such shifts now stand or fall together (`taking_back`; `numbers/a_screening_flags_sound_stations_on_mountains`). Of 300 fresh networks with one to five such stations, none then had over three sound rows flagged.
 
 **Limits.** In the last rows few values are over the limit given their neighbours, and the search settles early. With fitted parameters, two of 14 sensors at +100 or +1,000 were found in 8 networks of 8, and at +60 in 1.
 

@@ -70,6 +70,16 @@ That commit has [one bound for the smoothness](bug-least-smoothness.md) and the 
 | The same on 8ffb1503, which mends that | 960,000 | All converged, and no fit was over 0.1 from either of the other two |
 | 100 screenings of each shape | 930,000 | 109 of 1,840,000 sound rows were flagged, where 117 are due, and no sound stretch. None of 4,488 faulty rows was missed, one was flagged beside them, and all settled |
 
+## Again, with hold-outs and differences
+
+These runs follow [hold-outs](hold-outs.md) and the [gradient by differences](bug-endless-range.md), which panels do not use. The first two are small, since the machine was crowded.
+
+| Study | Seeds from | Result |
+|---|---|---|
+| 140 datasets, of all 28 scenes | 2,200,000 | 3 true hypotheses were rejected, and 3 intervals missed |
+| 30 panels | 2,100,000 | All converged, and no fit was over 0.1 from either of the other two |
+| 160 screenings | 2,300,000 | 62 of 989,600 sound rows were flagged, where 63 are due, and no sound stretch. None of 2,239 faulty rows was missed, none was flagged beside them, and all settled |
+
 ## Saved fits
 
 555d46dc fitted 18 models in each of the shell, Python and R, and saved them: plain, by REML with a factor, with a zero mean, on the sphere with and without anisotropy, in a solid, with known noise, anisotropic, nested, with replicates,
