@@ -54,6 +54,20 @@ The seeds were fresh. The first two rows have the numerics of 38f60e09, and the 
 | `search.py --sites 600`, seed 4251319443 | none of 1,728 over its bound; 20 were refused |
 | `search.py --ring-sites 30000 --whole-rows 2000` on rings by the multiscale method, seed 848606741 | none of 96 over its bound; 2 were singular. 18 gave way and were made smaller, none of them ordinary |
 
+### After the mends of [solids](bug-solids.md), [outages](bug-regional-outage.md) and [smooth panels](bug-filter-without-fallback.md)
+
+These have the numerics of 85348b4e, and fresh seeds. The cores were crowded, so the two searches of surfaces were stopped early.
+
+| Search | Result |
+|---|---|
+| `layouts.py --space surface`, of 20,000 to 400,000 sites: 62 from seed 1454540, and 44 from 1456000 | all answered at the first attempt |
+| `layouts.py --count 8 --sites 20000 70000`, with `--space z --seed 1455040` and `--space time --seed 1455140` | all answered at the first attempt |
+| `layouts.py --space solid --seed 900 --sites 45000 450000` | six answered, **one refused**, and one stopped |
+| `search.py --sites 600`, seed 1644025411 | none of 864 over its bound; 13 were refused |
+| `search.py --ring-sites 20000 --whole-rows 2000` on rings by the multiscale method, seed 1794408772 | none of 96 over its bound; 1 was singular. 15 gave way and were made smaller, none of them ordinary |
+
+`--space` has taken the place of `--layer`. To repeat an earlier row that has neither, say `--space surface`.
+
 ## Not done
 
 - No fit of 800,000 sites was run, and no gang of more than five nodes. Cells now have more neighbours beside gaps, so a wide gang may be sent more.
