@@ -331,7 +331,7 @@ One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 
 `test_terms_may_rest_on_flagged_rows_alone` lost its case that was expected to fail. Its reference is off by 3.5 bounds there, so the case moved to a test against 150 digits, with three more.
 `test_what_it_cannot_do_is_refused_with_a_remedy` asks for its last refusal with 20,000 stations, since the filter now answers 2,100. A new test demands the old refusal of those on a small node.
-`a_prediction_is_refused_for_digits_that_do_not_fit` has its control at 384 MiB again.
+`a_prediction_is_refused_for_digits_that_do_not_fit` has its control at 384 MiB again. The sound errand of `test_fuzz_members.py` has one more field, as real ones now do.
 
 `full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
 The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
