@@ -14,3 +14,13 @@ PyArrow writes the same bytes for partitions of the text `"1"` and of the number
 **Test.** `tests/bugs/clients/categories_of_numbers_in_parquet_become_a_trend.py`, `tests/bugs/clients/ordered_categories_are_compared_as_text.py`.
 
 Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/ordered_categories_get_another_order.py`.
+
+## The searches afterwards
+
+Both ran on fresh seeds, after this and the other fixes to the reader and the clients. The machine was very busy, so the counts are low.
+
+| Search | Seeds | Minutes | Cases | Wrong |
+|---|---|---|---|---|
+| combinations | 853855474 | 11 | 43 | 0 |
+| messy files | 605477140, 249173045, 197937901 | about 11, with the next | 120 | 0 |
+| messy files, `--exports` | 398442604, 127614022, 331983977 | | 90 | 0 |
