@@ -11,6 +11,9 @@ In any other history it sets aside each unwanted copy that this history cannot s
 A recovery lists the files that it holds only in passing, and those get their second name at once. That is a copy where a link cannot be made.
 A node without a key refuses datasets that have no ledger, as it does a damaged ledger.
 
+Independent testing of that fix gave a cluster of one an old ledger that knew a later dataset's bytes as deleted, as a loan or as a part (`an_older_ledger_erases_a_dataset_*`).
+A copy that is dated after the end of the log now shows at the start that the ledger is old, and every file gets its second name. Without extended attributes there are no dates, and only files that the ledger does not know are kept.
+
 A restore still takes a folder that has datasets: one that was cut short leaves such a folder, and must be repeatable.
 
 **Tests.** In `tests/bugs`: `a_cluster_of_one_that_lacks_its_ledger_*`, `a_restore_into_a_folder_with_datasets_*`, `a_recovery_erases_a_forgotten_dataset_*`, `a_ledger_erases_files_that_it_has_never_known` and `after_a_recovery_datasets_on_a_disk_of_their_own_*`.

@@ -85,6 +85,8 @@ pub struct Context {
     pub disk: DiskId,
     pub dir: PathBuf,
     pub has_a_new_folder: bool,
+    /// The index at which the folder's log ended when the node started.
+    pub end_at_start: Option<u64>,
     /// The cluster that the node's key names. A cluster of one has no key.
     pub cluster: Option<ClusterId>,
     /// Whether the ledger's file has been read since the start, so that the folder is known to be of this history.
@@ -131,6 +133,7 @@ impl Context {
             disk: folder.disk(),
             dir: folder.dir().to_owned(),
             has_a_new_folder: folder.is_new,
+            end_at_start: folder.store.as_ref().and_then(|store| Some(store.contents().last_log_id()?.index)),
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),
             is_muffled: AtomicBool::default(),

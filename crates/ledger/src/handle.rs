@@ -294,6 +294,11 @@ impl Ledger {
         self.context.directory.borrow().lineage
     }
 
+    /// The index at which the folder's log ended when the node started.
+    pub fn end_at_start(&self) -> Option<u64> {
+        self.context.end_at_start
+    }
+
     /// Whether this node is a cluster of one.
     pub fn is_alone(&self) -> bool {
         self.context.cluster.is_none()

@@ -25,6 +25,7 @@ use super::repairs::Repairs;
 use super::rows::Rows;
 use super::spread::Sources;
 use super::stored::{Stored, Uses};
+use super::superseded::Sorting;
 use super::typed::TypedForms;
 use super::view::View;
 use crate::blocking;
@@ -61,6 +62,8 @@ pub struct Datasets {
     /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
     pub(super) transfers: Shares,
     pub(super) account: Arc<Account>,
+    /// Until the sweeps take it over.
+    pub(super) sorting: Mutex<Sorting>,
 }
 
 impl Datasets {
@@ -72,8 +75,9 @@ impl Datasets {
         threads: usize,
     ) -> Self {
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
-        let (files, doubted) =
-            Files::start(endpoint.clone(), Disk::open(folder).leaving_room(), account.clone());
+        let disk = Disk::open(folder).leaving_room();
+        let sorting = Mutex::new(Sorting::at_start(&ledger, &disk));
+        let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
@@ -92,6 +96,7 @@ impl Datasets {
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
             repairs,
+            sorting,
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,

@@ -25,6 +25,21 @@ pub struct Sorting {
 }
 
 impl Sorting {
+    /// For a node that has saved nothing yet. If a cluster of one has a copy from after the end of its log, its ledger is an old
+    /// one, and any file may be of a dataset that it has forgotten. Blocks.
+    pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
+        let Some((history, end)) = ledger.lineage().zip(ledger.end_at_start()).filter(|_| ledger.is_alone())
+        else {
+            return Self::default();
+        };
+        let files = disk.inventory();
+        let mut dates = files.iter().filter_map(|hash| disk.date_of(hash));
+        match dates.any(|date| history.includes(date) && date > history.position(end)) {
+            true => Self { strays: HashSet::from_iter(files), ..Self::default() },
+            false => Self::default(),
+        }
+    }
+
     /// The `held` files that may be erased.
     pub async fn erasable(
         &mut self,
@@ -37,7 +52,8 @@ impl Sorting {
         let unchanged = || before.filter(|_| before == ledger.lineage()).ok_or(Error::Unavailable);
         let history = unchanged()?;
         if self.sorted_in != Some(history) {
-            let strays = strays(ledger, history, disk, held, &condemned).await?;
+            let mut strays = strays(ledger, history, disk, held, &condemned).await?;
+            strays.extend(&self.strays);
             let disk = disk.clone();
             let has_seen_all = has_read_folder && blocking(move || can_be_listed(&disk)).await;
             *self = Self { sorted_in: has_seen_all.then_some(unchanged()?), strays, is_noted: false };

@@ -25,7 +25,8 @@ impl Datasets {
     /// Sweeps on joining and after each deletion, and otherwise every ten minutes. Once there has been a deletion it also
     /// sweeps after saving a file, which may have been condemned while it was on its way.
     async fn sweep_when_due(&self, variances: &KeptVariances) {
-        let (mut assignments, mut sorting) = (self.ledger.assignments(), Sorting::default());
+        let mut assignments = self.ledger.assignments();
+        let mut sorting = std::mem::take(&mut *self.sorting.lock());
         loop {
             let seen = assignments.borrow_and_update().condemnations;
             let is_done = self.sweep(&mut sorting).await & variances.sweep(&self.ledger).await.is_ok();
