@@ -23,6 +23,7 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 - Two kinds of thread have no watch: those that make records of a stored form for other members, and the tasks that add up sums. The first also start before the run's reservation has come.
   To make them wait for it could deadlock overlapping gangs. At 130 bytes a row they take under a twentieth of what the ledger has admitted the run with, and [no search](tight-nodes.md) has shown harm.
 - The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
+- A screening goes without a [hold-out](hold-outs.md) that is too large, and no warning says so. That is from reading: on three tight nodes, with up to 4,000 wild rows, all were still flagged.
 - A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
 - Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
   For a model in time we [traced what is lacking](#a-model-in-time), and wrote no code. The others need algorithms that work by pieces.

@@ -80,6 +80,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Copies went to every node, or missed those with room](bug-copies-misplaced.md)
 - [A former voter kept deleted fits](bug-former-voters-log.md)
 - [Temporary datasets went too soon, or never](bug-temporary-datasets.md)
+- [Three things were kept that no quota allowed, or that nobody wanted](bug-quota-and-loans-leak.md)
 - [Backup and restore mishandled their folders](bug-backups-folders.md)
 - [A snapshot that changed in memory could spread to other voters](bug-unchecked-snapshot.md)
 - [A recovery erased files that had survived](bug-recovery-erases-files.md)

@@ -85,9 +85,12 @@ impl State {
     }
 
     /// A file that the caller already has is the same dataset, and costs nothing.
+    pub(super) fn has_file(&self, caller: &Caller, hash: &Digest) -> bool {
+        self.files.get(hash).is_some_and(|file| file.datasets.contains_key(&caller.owner))
+    }
+
     pub(super) fn check_upload(&self, caller: &Caller, hash: &Digest, size: u64) -> Result<(), Error> {
-        let is_known = self.files.get(hash).is_some_and(|file| file.datasets.contains_key(&caller.owner));
-        if is_known { Ok(()) } else { self.check_quotas(caller, &dataset_cost(size)) }
+        if self.has_file(caller, hash) { Ok(()) } else { self.check_quotas(caller, &dataset_cost(size)) }
     }
 
     pub(super) fn charge(&mut self, owner: &str, cost: &[(Resource, u64)]) {

@@ -20,11 +20,22 @@ impl State {
         self.keep_every_file();
     }
 
+    /// Whether [`Command::AdoptFormat20`] has been applied.
+    pub fn has_format_20(&self) -> bool {
+        self.has_format_20
+    }
+
+    pub(super) fn adopt_format_20(&mut self) {
+        self.adopt_format_19();
+        self.has_format_20 = true;
+    }
+
     /// The latest format whose rules are in force, and the command that put them so. Only a release that can read that
     /// command knows them.
     pub fn rules_in_force(&self) -> Option<(u32, Command)> {
-        let earlier = self.keeps_every_file.then_some((18, Command::KeepEveryFile));
-        self.has_format_19.then_some((19, Command::AdoptFormat19)).or(earlier)
+        (self.has_format_20.then_some((20, Command::AdoptFormat20)))
+            .or(self.has_format_19.then_some((19, Command::AdoptFormat19)))
+            .or(self.keeps_every_file.then_some((18, Command::KeepEveryFile)))
     }
 
     /// The build that most of the members' threads run.

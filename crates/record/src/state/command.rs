@@ -122,6 +122,8 @@ pub enum Command {
     /// From the leader, once all members run format 19 or later. It implies [`KeepEveryFile`](Self::KeepEveryFile).
     /// Each rule that is new in that format asks for [`State::has_format_19`](super::State::has_format_19).
     AdoptFormat19,
+    /// Likewise for format 20. It implies [`AdoptFormat19`](Self::AdoptFormat19).
+    AdoptFormat20,
 }
 
 impl Command {

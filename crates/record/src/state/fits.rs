@@ -275,9 +275,12 @@ impl State {
             None => {
                 let bytes = result_bytes.unwrap_or(0).saturating_add((STEP_BYTES + request.len()) as u64);
                 self.check_quotas(caller, &[(Resource::Storage, bytes)])?;
-                result_bytes
-                    .iter()
-                    .try_for_each(|_| self.check_quotas(caller, &[(Resource::Datasets, 1)]))?;
+                if result_bytes.is_some() {
+                    let adds_sites =
+                        matches!(&sites, Some(NewSites::File(it)) if !self.has_file(caller, &it.hash));
+                    let datasets = 1 + u64::from(adds_sites && self.has_format_20);
+                    self.check_quotas(caller, &[(Resource::Datasets, datasets)])?;
+                }
             }
         }
         self.check_room(&series.owner, queue_limit, attempt.len())?;

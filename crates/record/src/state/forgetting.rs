@@ -1,7 +1,7 @@
 //! Forgetting deleted datasets and their files, so that the record does not grow with their number.
 //!
-//! A deleted dataset is remembered for as long as a fit or a backup names it. A disk that was away meanwhile still erases
-//! its copy, because a node keeps only the files that the record names.
+//! A deleted dataset is remembered for as long as a fit or a backup names it, but its parts only for a backup. A disk that was
+//! away meanwhile still erases its copy, because a node keeps only the files that the record names.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,6 +65,18 @@ impl State {
         self.files.entry(hash).or_insert_with(|| File { era: self.history.first_era, ..File::default() })
     }
 
+    /// The files that some remembered `datasets` need, and those that backups do.
+    fn files_needed<'a>(&self, datasets: impl Iterator<Item = &'a Recorded>) -> BTreeSet<Digest> {
+        let mut needed = self.spared_files();
+        for dataset in datasets {
+            match dataset.deleted && self.has_format_20 {
+                true => _ = needed.insert(dataset.hash),
+                false => needed.extend(self.with_parts(dataset.hash)),
+            }
+        }
+        needed
+    }
+
     /// What nothing else in the record needs.
     pub fn remains(&self) -> Remains {
         let mut named = BTreeSet::from_iter(self.fits.values().map(|series| series.dataset));
@@ -73,7 +85,7 @@ impl State {
         let is_idle = |&(id, dataset): &(DatasetId, &Recorded)| dataset.deleted && !named.contains(&id);
         let datasets = self.datasets_from(1).filter(is_idle).map(|(id, _)| id).collect();
         let kept = self.datasets_from(1).filter(|it| !is_idle(it));
-        let needed = BTreeSet::from_iter(kept.flat_map(|(_, dataset)| self.with_parts(dataset.hash)));
+        let needed = self.files_needed(kept.map(|(_, dataset)| dataset));
         let condemned = self.files.iter().filter(|(hash, file)| file.condemned && !needed.contains(*hash));
         let files = condemned.filter(|(hash, _)| !self.is_being_copied(**hash));
         Remains { datasets, files: files.map(|(hash, file)| (*hash, file.era)).collect() }
@@ -90,11 +102,15 @@ impl State {
         let idle = self.remains();
         self.number_datasets_after(self.last_dataset());
         listed.datasets.intersection(&idle.datasets).for_each(|id| _ = self.history.datasets.remove(id));
-        let needed =
-            BTreeSet::from_iter(self.history.datasets.values().flat_map(|it| self.with_parts(it.hash)));
+        let needed = self.files_needed(self.history.datasets.values());
         for (hash, era) in listed.files.intersection(&idle.files).filter(|(hash, _)| !needed.contains(hash)) {
             self.files.remove(hash);
             self.history.first_era = self.history.first_era.max(*era);
+        }
+        let wholes = self.history.datasets.values().map(|it| it.hash);
+        let lacks_a_part = |&hash: &Digest| self.with_parts(hash).any(|part| !self.files.contains_key(&part));
+        for hash in Vec::from_iter(wholes.filter(lacks_a_part)) {
+            self.file_entry(hash).parts = Vec::new();
         }
     }
 }

@@ -5,6 +5,9 @@
 //! last of its loans, and never once it has also come without one.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use twox_hash::XxHash3_64;
 
 use super::State;
 use super::keys::Subject;
@@ -35,10 +38,23 @@ impl State {
         }
     }
 
+    /// How a dataset knows an `owner`'s loan. An operator's fit may use anybody's dataset, and two owners' loans may have one name.
+    fn loan_on(&self, dataset: DatasetId, owner: &str, loan: LoanId) -> LoanId {
+        let is_own = self.dataset(dataset).owner == owner;
+        if is_own { loan } else { XxHash3_64::oneshot_with_seed(loan, owner.as_bytes()) }
+    }
+
+    /// The datasets of an `owner`'s loan, each with that loan as it [knows](Self::loan_on) it.
+    fn lent_to(&self, owner: &str, loan: LoanId) -> impl Iterator<Item = (DatasetId, LoanId)> {
+        self.lent
+            .iter()
+            .filter_map(move |(&id, loans)| Some((id, *loans.get(&self.loan_on(id, owner, loan))?)))
+    }
+
     pub(super) fn has_on_loan(&self, owner: &str, loan: LoanId) -> bool {
         self.fits.values().any(|it| it.loan == Some(loan) && it.owner == owner)
             || self.unfinished.values().any(|it| it.loan == Some(loan) && it.owner == owner)
-            || self.lent.iter().any(|(&id, loans)| loans.contains(&loan) && self.dataset(id).owner == owner)
+            || self.lent_to(owner, loan).next().is_some()
     }
 
     /// Even an operator ends only their own.
@@ -50,11 +66,7 @@ impl State {
             self.delete_fit(caller, fit)?;
         }
         self.end_uploads_on_loan(&caller.owner, loan);
-        let lent = self
-            .lent
-            .iter()
-            .filter(|(id, loans)| loans.contains(&loan) && self.dataset(**id).owner == caller.owner);
-        for id in Vec::from_iter(lent.map(|(&id, _)| id)) {
+        for (id, loan) in Vec::from_iter(self.lent_to(&caller.owner, loan)) {
             if self.lent.get_mut(&id).is_some_and(|loans| loans.remove(&loan) && loans.is_empty()) {
                 self.lent.remove(&id);
                 self.release_dataset(id);
@@ -67,8 +79,13 @@ impl State {
     /// on loan use it, it goes with their loans.
     pub(super) fn release_dataset(&mut self, id: DatasetId) {
         let at_work = self.fit_at_work_on(id).map(|fit| self.series(fit));
-        let users = self.fits.values().filter(|series| series.dataset == id).map(|series| series.loan);
-        match users.chain(at_work.map(|series| series.loan)).collect::<Option<BTreeSet<_>>>() {
+        let users = self.fits.values().filter(|series| series.dataset == id);
+        let loans = users.map(Arc::as_ref).chain(at_work).map(|series| {
+            series
+                .loan
+                .map(|loan| if self.has_format_20 { self.loan_on(id, &series.owner, loan) } else { loan })
+        });
+        match loans.collect::<Option<BTreeSet<_>>>() {
             Some(loans) if loans.is_empty() => self.remove_dataset(id),
             Some(loans) if self.keeps_every_file => self.lent.entry(id).or_default().extend(loans),
             _ => {}

@@ -157,6 +157,8 @@ pub struct State {
     /// See [`Query::CutOffUploads`].
     #[serde(default, skip_serializing_if = "is_default")]
     cut_off_uploads: BTreeSet<Digest>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_format_20: bool,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -237,6 +239,7 @@ impl State {
             Command::LapseUpload { id, touched } => self.lapse_upload(id, touched),
             Command::KeepEveryFile => self.keep_every_file(),
             Command::AdoptFormat19 => self.adopt_format_19(),
+            Command::AdoptFormat20 => self.adopt_format_20(),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
         Ok(Reply::Done)

@@ -143,7 +143,7 @@ impl State {
             _ => (blake3::derive_key("cholla dataset in parts", parts.as_flattened()), whole.charge()),
         };
         self.check_upload(caller, &hash, charge.saturating_sub(upload.charged))?;
-        let is_known = self.files.get(&hash).is_some_and(|file| file.datasets.contains_key(&caller.owner));
+        let is_known = self.has_file(caller, &hash);
         if upload.is_unread && !is_known {
             return Err(Error::PartUnread);
         } else if parts.len() > 1 && !is_known {

@@ -81,6 +81,36 @@ fn a_dataset_is_sent_again_under_a_full_quota_and_counts_the_sites_that_its_part
 }
 
 #[test]
+fn a_fit_keeps_no_part_of_its_deleted_dataset_in_the_record() {
+    let mut state = cluster(5, None, u64::MAX);
+    let parts_after_forgetting = |state: &mut State| {
+        state.obey_leader(Command::Forget { remains: state.remains() });
+        Vec::from_iter((1..=4).filter(|&content| state.files.contains_key(&[content; 32])))
+    };
+    let fit_and_delete = |state: &mut State, dataset| {
+        state.on_behalf_of("ann", Order::CreateFit { dataset, spec: None }).unwrap();
+        state.on_behalf_of("ann", Order::DeleteDataset(dataset)).unwrap();
+    };
+    state.upload_parts("bob", &[3, 4]).unwrap();
+    let first = state.upload_parts("ann", &[1, 2, 3]).unwrap().id;
+    fit_and_delete(&mut state, first);
+    assert_eq!(parts_after_forgetting(&mut state), [1, 2, 3, 4], "an earlier log is replayed as it was");
+    state.obey_leader(Command::AdoptFormat20);
+    assert_eq!(parts_after_forgetting(&mut state), [3, 4]);
+    assert_eq!(state.show_fit(1).n, 30);
+    state.on_behalf_of("ann", Order::DeleteDataset(first)).unwrap();
+
+    let second = state.upload_parts("ann", &[1, 2, 3]).unwrap().id;
+    assert_eq!(parts_after_forgetting(&mut state), [1, 2, 3, 4]);
+    state.obey_leader(Command::TakeHold(7));
+    fit_and_delete(&mut state, second);
+    assert_eq!(parts_after_forgetting(&mut state), [1, 2, 3, 4]);
+    assert_eq!(state.show_held(7, second).unwrap().parts.len(), 3);
+    state.obey_leader(Command::ReleaseHold(7));
+    assert_eq!(parts_after_forgetting(&mut state), [3, 4]);
+}
+
+#[test]
 fn a_part_that_has_lost_its_disks_is_missing_again() {
     let mut state = cluster(9, None, u64::MAX);
     let id = state.open_parts("ann", 2);
