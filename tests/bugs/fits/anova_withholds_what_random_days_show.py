@@ -11,7 +11,8 @@ d$value <- drop(rnorm(160) %*% chol(covariance)) + 1.5 * d$time %% 2
 d$white <- rnorm(160)
 fit <- function(formula) suppressWarnings(cholla(formula, d, covariance = "spacetime", fixed = c(smoothness = 0.5)))
 both <- fit(I(value + 9 * white) ~ term + white)
-cat(p_value(d, covariance = "spacetime"), anova(both)["term", 3], anova(fit(I(value + 9 * white) ~ white), both)[2, "Pr(>Chisq)"])
+cat(p_value(d, covariance = "spacetime"), anova(both)["term", 3],
+    anova(fit(I(value + 9 * white) ~ white), both)[2, "Pr(>Chisq)"])
 """)
 assert len(found) == 3, found
 verdict(not all(p < 0.05 for p in found), f"alone, beside a covariate, and between two fits, the p-values are {found}")

@@ -26,7 +26,7 @@ pub async fn proofread(_: Arc<Context>, command: Bytes) -> Option<bool> {
 
 impl Office {
     /// Whether all voters are members, and all members run this build. Any of them can then read a new command.
-    pub(super) fn is_upgrade_over(&self) -> bool {
+    fn is_upgrade_over(&self) -> bool {
         let voters = Vec::from_iter(self.voter.record.membership().voter_ids());
         let state = self.voter.record.state();
         voters.iter().all(|voter| state.member_at(voter).is_some())
@@ -35,9 +35,9 @@ impl Office {
 
     /// Puts this format's rules in force, if they are not yet and can be.
     pub(super) async fn adopt_new_rules(&self) {
-        let are_in_force = self.voter.record.state().has_format_19();
+        let are_in_force = self.voter.record.state().has_format_20();
         if !are_in_force && self.is_upgrade_over() {
-            self.propose(Command::AdoptFormat19).await;
+            self.propose(Command::AdoptFormat20).await;
         }
     }
 

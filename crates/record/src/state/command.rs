@@ -122,8 +122,10 @@ pub enum Command {
     /// From the leader, once all members run format 19 or later. It implies [`KeepEveryFile`](Self::KeepEveryFile).
     /// Each rule that is new in that format asks for [`State::has_format_19`](super::State::has_format_19).
     AdoptFormat19,
-    /// From the leader, if its time of day is far from the record's. New fits are dated by that. Like an adoption, it is logged
-    /// only once all members run format 20 or later, and keeps earlier releases out.
+    /// Likewise for format 20. It implies [`AdoptFormat19`](Self::AdoptFormat19).
+    AdoptFormat20,
+    /// From the leader, if its time of day is far from the record's. New fits are dated by that. It is logged
+    /// only after [`AdoptFormat20`](Self::AdoptFormat20).
     NoteTimeOfDay(Stamp),
 }
 
