@@ -11,7 +11,7 @@ A survivor that was merely started beside that worker lost its log in the same w
 - A recovery is always later than any that its folder has heard of, so a wrong clock costs one more `cholla recover`.
 - That command takes back a log that was set aside, if the folder has no other.
 - If two survivors were both recovered and neither has worked, the longer still takes over by itself.
-- A worker does not leave a living leader for a rival, or for a recovery that has had no leader. If it has only heard of the latter, it turns back on meeting a node that works on.
+- A worker does not leave a living leader for a rival, or for a recovery that has had no leader. Any node of the latter turns back on meeting one that works on, unless its log has more (`hangs/a_shorter_recovery_that_was_made_later_never_joins`).
 
 | Option | Verdict |
 |---|---|
@@ -21,5 +21,5 @@ A survivor that was merely started beside that worker lost its log in the same w
 
 **Tests.** `lost-data/a_worker_of_a_lost_recovery_takes_the_last_log_away`, `hangs/a_late_survivors_advice_takes_the_workers_from_a_recovered_cluster`, the ledger's `tests/cluster/rivals.rs`, and `directory/tests.rs`. That tries five recoveries in a row from every log of every earlier history, and demands that just the logs with a missing result object.
 
-Cost: two fields in the lineage and a value in the file, in format 20. An earlier release cannot join such a recovery, and the recovered node says to upgrade it.
+Cost: two fields in the lineage and a value in the file, in format 20. An earlier release can neither join such a recovery nor object to it. So work does not begin while such a node is up, and the refusal says to upgrade it.
 That was tried by hand beside 555d46dc, which used to set its log aside and then wait without a reason.

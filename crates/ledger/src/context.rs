@@ -12,7 +12,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use record::DiskId;
 use record::admission::Health;
-use record::state::Outcome;
+use record::state::{Command, Outcome};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot, watch};
@@ -117,6 +117,8 @@ pub struct Context {
     pub dissent: Dissent,
     /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
+    /// When a node last could not read this one's new recovery.
+    unread: Mutex<Option<Instant>>,
     stranger: Warning,
     pub stop: CancellationToken,
 }
@@ -148,6 +150,7 @@ impl Context {
             health: Mutex::default(),
             dissent: Dissent::default(),
             refusal: Mutex::default(),
+            unread: Mutex::default(),
             stranger: Warning::default(),
             stop: CancellationToken::new(),
         }
@@ -195,18 +198,20 @@ impl Context {
             && ours.lineage.zip(theirs.lineage).is_some_and(is_in_doubt)
     }
 
-    /// A node that has only heard of a recovery, which has had no leader, returns to a cluster that `works_on`.
+    /// A node leaves a recovery that has had no leader for a cluster that `works_on`, unless its log has more.
     fn turn_back_to(&self, works_on: &Directory) {
-        let store = self.store.lock().clone();
-        if store.is_some_and(|store| store.contents().last_log_id().is_none()) {
-            self.directory.send_if_modified(|ours| {
-                let turns = ours.is_unused() && works_on.gives_way_to(ours);
-                if turns {
-                    ours.clone_from(works_on);
-                }
-                turns
-            });
-        }
+        let Some(store) = self.store.lock().clone() else { return };
+        let last = store.contents().last_log_id();
+        let has_more = |((own, theirs), last): ((Lineage, _), _)| own.is_cut_short_by(theirs, last);
+        self.directory.send_if_modified(|ours| {
+            let turns = ours.is_unused()
+                && works_on.gives_way_to(ours)
+                && !ours.lineage.zip(works_on.lineage).zip(last).is_some_and(has_more);
+            if turns {
+                ours.clone_from(works_on);
+            }
+            turns
+        });
     }
 
     /// Whether this node can neither work nor vote: its ledger's disk has stopped answering, or it [is muffled](Self::is_muffled).
@@ -249,6 +254,7 @@ impl Context {
             }
         })?;
         if reply.is_empty() && self.directory.borrow().is_a_new_recovery() {
+            *self.unread.lock() = Some(Instant::now());
             let why = "it cannot read this recovery; if it runs an earlier release, upgrade it".into();
             self.note_refusal(crate::Error::Refused { node: to, why });
         }
@@ -277,6 +283,11 @@ impl Context {
         matches!(service, Service::Raft | Service::Snapshots) || is_voter || store.is_some_and(is_in_log)
     }
 
+    /// Whether a node of an earlier release is about, which cannot object to this recovery even if its log is longer.
+    pub fn is_recovery_unread(&self) -> bool {
+        self.unread.lock().is_some_and(|at| at.elapsed() < self.config.failure_timeout)
+    }
+
     pub fn note_refusal(&self, refusal: crate::Error) {
         *self.refusal.lock() = Some((Instant::now(), refusal));
     }
@@ -287,11 +298,17 @@ impl Context {
         (when.elapsed() < self.config.failure_timeout * 2).then_some(refusal)
     }
 
+    /// Whether this node is in a new recovery that a caller has yet to hear of. It is called back, to see that it can.
+    fn would_replace(&self, callers: &Directory) -> bool {
+        let ours = self.directory.borrow();
+        ours.is_a_new_recovery() && callers.gives_way_to(&ours)
+    }
+
     /// Whether a node's release can read this command.
     pub async fn can_read(
         &self,
         node: SocketAddr,
-        command: &record::state::Command,
+        command: &Command,
         timeout: Duration,
     ) -> Result<bool, transport::Error> {
         self.call(node, Service::Proofs, &encode(command), timeout).await
@@ -319,6 +336,12 @@ impl Context {
                     return Bytes::new();
                 };
                 let is_welcome = context.meet(&theirs);
+                if !is_welcome && theirs.refused.is_none() && context.would_replace(&theirs.directory) {
+                    let (context, caller) = (context.clone(), theirs.from);
+                    tokio::spawn(async move {
+                        context.can_read(caller, &Command::Pardon, context.config.beat()).await
+                    });
+                }
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
                 let mut ours = context.greeting();

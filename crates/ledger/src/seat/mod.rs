@@ -255,6 +255,7 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     let mut pause = FIRST_PAUSE;
     let floor = loop {
         match survey.fenced_floor(context, store).await? {
+            Some(_) if context.is_recovery_unread() => {}
             Some(floor) => break floor,
             None => survey.copy_tails(context, store).await?,
         }

@@ -63,15 +63,11 @@ fn a_log_that_was_set_aside_for_a_lost_recovery_can_be_recovered() {
 }
 
 #[test]
-fn a_needless_recovery_is_refused_and_takes_no_worker_away() {
+fn a_needless_recovery_gives_way_and_takes_no_worker_away() {
     let (mut cluster, fit) = beside_a_recovery();
     let worker = worker(&cluster);
     cluster.recover(&[0, worker, 3, 4]);
     cluster.start(0);
-    eventually("it says why", || {
-        matches!(cluster.on(0, async |l| l.outage()), Error::LongerLog(_)).then_some(())
-    });
-    cluster.kill(&[0]);
     cluster.settle();
     cluster.assert_saved(fit, 5);
     eventually("it answers", || cluster.on(worker, async |l| l.fits(&operator(), 1).await).ok());
