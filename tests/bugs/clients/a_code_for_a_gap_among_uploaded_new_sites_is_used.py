@@ -38,5 +38,8 @@ with Nodes(1, seeds=1) as nodes:
     assert outcome(sound, mean=MEAN, predict_at=sound, regions=REGIONS) == "saved", "the control"
     assert outcome(upload(height=-9999), mean=MEAN) == "invalid_input", "the upload has noticed the code"
     assert outcome(upload(people=99999), mean={"covariates": ["people"]}) == "invalid_input", "and this one"
-    seen = [outcome(sound, mean=MEAN, predict_at=upload(height=-9999)), outcome(sound, predict_at=upload(people=99999), regions=REGIONS)]
+    seen = [
+        outcome(sound, mean=MEAN, predict_at=upload(height=-9999)),
+        outcome(sound, predict_at=upload(people=99999), regions=REGIONS),
+    ]
 verdict("saved" in seen, f"maps at a height of -9999 and with a weight of 99999 are {seen}; right is invalid_input")

@@ -12,7 +12,9 @@ from verdict import verdict
 
 def regions(first, step=1):
     header, *rows = sites(200).decode().splitlines()
-    cells = nodes.upload(f"{header},block\n" + "".join(f"{row},{first + nth % 4 * step}\n" for nth, row in enumerate(rows)))
+    cells = nodes.upload(
+        f"{header},block\n" + "".join(f"{row},{first + nth % 4 * step}\n" for nth, row in enumerate(rows))
+    )
     try:
         answer = nodes.evaluate(nodes.new_fit(cells), POINT, predict_at=cells, regions={"column": "block"})
     except Refused as refusal:
@@ -27,4 +29,7 @@ with Nodes(1, seeds=1) as nodes:
     assert regions(360610001001001) == 4, "the control"
     assert regions(202436061000100101, 1000) == 4, "long numbers that stay apart"
     count = regions(202436061000100101)
-verdict(count not in (4, "invalid_input"), f"four regions with numbers of 18 digits gave {count} row; right is 4, or a refusal")
+verdict(
+    count not in (4, "invalid_input"),
+    f"four regions with numbers of 18 digits gave {count} row; right is 4, or a refusal",
+)

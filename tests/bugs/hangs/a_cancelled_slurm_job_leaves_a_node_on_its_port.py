@@ -50,7 +50,12 @@ with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
         def living():
             return [machine for machine in MACHINES if node_with_data(folder / f"cholla-{job}/{machine}")]
 
-        run("sbatch", "--nodes=3", "--export=ALL,CHOLLA_NODE_FLAGS=--threads=1 --memory=512MiB", DEPLOY / "cholla.sbatch")
+        run(
+            "sbatch",
+            "--nodes=3",
+            "--export=ALL,CHOLLA_NODE_FLAGS=--threads=1 --memory=512MiB",
+            DEPLOY / "cholla.sbatch",
+        )
         said = folder / f"slurm-{job}.out"
         wait_until(lambda: said.exists() and "3 of 3 nodes" in said.read_text(), "the cluster", 90)
         run("scancel", *signal, job)

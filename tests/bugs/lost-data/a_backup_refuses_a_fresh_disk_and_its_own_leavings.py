@@ -18,7 +18,9 @@ from verdict import verdict
 def after(sent):
     (folder := nodes.directory / sent.name).mkdir()
     nodes.processes[0].send_signal(signal.SIGSTOP)
-    first = subprocess.Popen([BINARY, "backup", folder], env=os.environ | {"CHOLLA_SERVER": nodes.urls[0], "CHOLLA_TOKEN": nodes.token})
+    first = subprocess.Popen(
+        [BINARY, "backup", folder], env=os.environ | {"CHOLLA_SERVER": nodes.urls[0], "CHOLLA_TOKEN": nodes.token}
+    )
     wait_until(lambda: os.listdir(folder), "its draft")
     first.send_signal(sent)
     first.wait()

@@ -15,14 +15,21 @@ from verdict import verdict
 
 def hour(seed):
     places, draw = random.Random(0), random.Random(seed)
-    return ("x,y,value\n" + "".join(f"{places.random()},{places.random()},{draw.gauss(0, 0.3)}\n" for _ in range(20_000))).encode()
+    return (
+        "x,y,value\n" + "".join(f"{places.random()},{places.random()},{draw.gauss(0, 0.3)}\n" for _ in range(20_000))
+    ).encode()
 
 
 def are_left(seed, is_shared):
     data = nodes.upload(hour(seed))
     if is_shared:
-        nodes.request("POST", "/v1/datasets", hour(seed), token=nodes.request("POST", "/v1/tokens", {"name": "bob"})["token"])
-    assert nodes.evaluate(nodes.new_fit(data), POINT, predict_at=nodes.upload(sites(50)), map_only=True)["state"] == "saved"
+        nodes.request(
+            "POST", "/v1/datasets", hour(seed), token=nodes.request("POST", "/v1/tokens", {"name": "bob"})["token"]
+        )
+    assert (
+        nodes.evaluate(nodes.new_fit(data), POINT, predict_at=nodes.upload(sites(50)), map_only=True)["state"]
+        == "saved"
+    )
     assert kept_after(lambda files: files), "the map keeps its variances"
     nodes.request("DELETE", f"/v1/datasets/{data}")
     return kept_after(lambda files: not files)
