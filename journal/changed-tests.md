@@ -327,29 +327,46 @@ The whole suite at 82146b84, as root with Debian's packages, skipped six tests a
 `on_a_thousand_cases`, `full_size` and `one_more_change_of_voters`. A case that cannot set itself up fails; only a missing program, right or memory skips it.
 One open case is still marked `sometimes`: `steady_replacement_of_full_nodes_*`.
 
-## Not yet checked by anyone else
+## After 1503f7b6
 
-`test_terms_may_rest_on_flagged_rows_alone` lost its case that was expected to fail. Its reference is off by 3.5 bounds there, so the case moved to a test against 150 digits, with three more.
-`test_what_it_cannot_do_is_refused_with_a_remedy` asks for its last refusal with 20,000 stations, since the filter now answers 2,100. A new test demands the old refusal of those on a small node.
-`a_prediction_is_refused_for_digits_that_do_not_fit` has its control at 384 MiB again. The sound errand of `test_fuzz_members.py` has one more field, as real ones now do.
+Someone who wrote none of these changes read each of them. What is not said to have been run was only read.
 
-`full_voters_keep_their_seats_and_stop_all_new_work` failed in about one run of four. It chose its three voters at the start, and one could lose its seat before its turn.
-The case then waited for that node through 300 long evaluations, which filled all eight disks. It now chooses each among the voters of the moment.
-It also demands again that some voter has reached its reserve. The two cases on the files of rival recoveries set their scene at most eight times, and fail after that.
+Ten cases left `open.txt`. Each was run: its old form passes now, and its new form shows the bug on 1503f7b6. So the program was mended, and not the case.
+Three of those mends have a limit, which a new open case shows: rough fields far from the origin, draws from a singular matrix, and maps of a smooth panel.
 
-`a_long_run_keeps_anothers_evaluation_from_memory` wanted the long evaluation to be `running` when the short one ended. One that has given way is `queued` for a moment more. Either now passes, and it must also be saved in the end.
+### Looser than before
 
-Three tests asserted the warning that stood in for a right answer: `test_an_infinite_variance_in_place_of_a_huge_one_is_announced` and `test_so_it_is_in_a_stored_dataset` in `test_maps.py`, and
-`test_a_site_that_may_leak_into_its_own_predictions_is_announced` in `test_effects.py`. The same inputs must now give the right numbers and no warning. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend.
-
-`deleted_datasets_fill_a_voters_memory_for_good` waited for syncs, and once ran out of its 1,500 s. Its folder is now in memory, where the machine has room for that.
-It is stricter: it always makes 45,000 rounds, where the clock could end it at 30,000.
-
-| Test of tables | Change |
+| Test | Verdict |
 |---|---|
-| `test_unused_columns_take_no_memory` | Stricter: the shell has 100 MB again. It sends five parts at once where it sent eight, and grew by 75 to 81 MB in five runs. The cost on a fast network was not measured |
-| ten rows of `test_rasters.py`; `ordered_categories_are_compared_as_text` | Stricter: they demand the answer where a refusal passed |
-| `a_nodata_that_looks_like_data_is_fitted`, `a_rounded_mean_without_a_name_is_fitted` | Their inputs are now refused, and moved to cases of their own. Each has a new input that a sound one equals, and is still expected to fail |
+| `test_a_key_that_has_expired_*` | Its set-up sends a request once more after a 503, so it no longer notices a node that sheds a few of 106,000. It had failed once at a load of 160. A stall is the likely cause, but the answers were not kept. All must still be accepted, and what it says of keys is the same |
+| `a_long_run_keeps_anothers_evaluation_from_memory` | The long evaluation may be `queued` as well as `running` when the short one ends. The old form raced with its restart. It must now also be saved |
+| `test_what_it_cannot_do_is_refused_with_a_remedy` | Its last refusal needs 20,000 stations, since the filter now answers 2,100. A new test holds that answer to 1e-10, and demands the old refusal on a small node. It fails on 1503f7b6 |
+| `layouts.py` | One default draw in twenty is now a solid, which may fall back and has eight times as long. Surfaces and layers are held as before |
 
-`test_a_key_that_has_expired_does_not_give_away_its_first_token` once failed in its set-up, at a load of 160: 366 of its 106,000 requests were not accepted, and it did not keep their answers.
-A pause of 12 s gets a few the retryable `unavailable`, from 1503f7b6 too, so we take a stall for the cause. The set-up now sends those once more. All must still be accepted, and the verdict is as it was.
+### Checks that came back
+
+Each passes.
+
+| Test | What had been lost |
+|---|---|
+| `ordered_categories_are_compared_as_text` | Means within 1e-4 had replaced the comparison's log-likelihood within 1e-8. It now has both, for a file and a folder |
+| `test_a_site_that_is_far_from_the_others_*` | The control at a value of 1e3, which must give no warning |
+| `a_regional_outage_gets_a_large_panel_refused` | It looked at the report's method, and no longer at the state |
+
+### No looser
+
+| Test | Verdict |
+|---|---|
+| `a_nodata_that_looks_like_data_is_fitted`, `a_rounded_mean_without_a_name_is_fitted` | Their old inputs moved unchanged to cases that fail on 1503f7b6 and pass now, by a refusal. Their new inputs equal sound ones, and still fail |
+| `test_every_finite_variance_is_given`, `test_so_it_is_in_a_stored_dataset`, `test_a_site_that_is_far_from_the_others_*` | They demand the right numbers where a warning had stood in. All seven cases fail on 1503f7b6 and pass now. Both warnings are still tested, on inputs that [hold-outs](hold-outs.md) do not mend |
+| `test_terms_may_rest_on_flagged_rows_alone` | Its expected failure moved to a test against 150 digits, since its own reference was off by 3.5 bounds. There it fails on 1503f7b6 and passes now. A noise of 1e90 is the new expected failure |
+| `full_voters_keep_their_seats_*` | It demands that some voter has reached its reserve, which it did not at 1503f7b6. At 92b835cf it demanded that of all three, but one can lose its seat first |
+| `deleted_datasets_fill_a_voters_memory_for_good` | The clock no longer ends it short of 45,000 rounds. Its folder is in memory where there is room |
+| `test_unused_columns_take_no_memory`, ten rows of `test_rasters.py`, `a_prediction_is_refused_for_digits_that_do_not_fit` | Stricter: the shell has 100 MB again, a refusal no longer passes, and the control is back |
+| The two cases on the files of rival recoveries | They fail after eight scenes without a holder, where they tried without end |
+| The sound errand of `test_fuzz_members.py`, and the Rust tests | They follow new fields and signatures, or ask for more. Two tests of lineages moved, and keep their assertions |
+
+### New unit tests, against undone fixes
+
+Those of 1e458bc2, a73594d3, 0780b582, 1702f76c and 37e30351 had not been seen to fail. Their fixes were broken in 15 ways, one at a time, and a test caught each.
+The test of 6e350694 fails once `check_room` empties nothing. For that, its four source files were built apart from the node, with stand-ins for the rest.
