@@ -179,10 +179,12 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
-        if theirs.works_on {
+        let contested = self.dissent.note_contest(&theirs.directory, theirs.refused);
+        if theirs.works_on || contested.is_some_and(|recovery| self.has_only_heard_of(recovery)) {
             self.turn_back_to(&theirs.directory);
         } else if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
             && !self.leaves_it_to_the_voters(&theirs.directory)
+            && !self.dissent.is_contested(&theirs.directory, self.config.failure_timeout)
         {
             self.learn(&theirs.directory);
         }
@@ -199,6 +201,15 @@ impl Context {
         is_led
             && !ours.voters.contains(&self.address)
             && ours.lineage.zip(theirs.lineage).is_some_and(is_in_doubt)
+    }
+
+    /// Whether this node is in a recovery by hearsay alone: it started without a log, and has none.
+    /// The cluster that refuses that recovery may need this node before it can have a leader.
+    fn has_only_heard_of(&self, recovery: Lineage) -> bool {
+        let store = self.store.lock().clone();
+        self.end_at_start.is_none()
+            && store.is_some_and(|store| store.contents().last_log_id().is_none())
+            && self.directory.borrow().lineage == Some(recovery)
     }
 
     /// A node leaves a recovery that has had no leader for a cluster that `works_on`, unless its log has more.

@@ -5,6 +5,7 @@
 //! the longer log instead and lose nothing. See `journal/bug-recovery-from-a-lagging-disk.md`.
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use openraft::EntryPayload;
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ pub struct Dissent {
     store: Mutex<Option<Store>>,
     /// The recovery that this node refuses.
     refused: Mutex<Option<Directory>>,
+    /// The recovery that a node of a used history was last heard to refuse, and when.
+    contested: Mutex<Option<(Lineage, Instant)>>,
     /// The node that refuses this one's.
     objector: watch::Sender<Option<SocketAddr>>,
 }
@@ -98,6 +101,21 @@ impl Dissent {
         true
     }
 
+    /// Notes and returns the recovery that another node has `refused`, if that node's history is used and its word can stop it.
+    pub fn note_contest(&self, theirs: &Directory, refused: Option<Lineage>) -> Option<Lineage> {
+        let recovery =
+            refused.filter(|_| !theirs.is_unused() && !has_worked_since(theirs.lineage, refused))?;
+        *self.contested.lock() = Some((recovery, Instant::now()));
+        Some(recovery)
+    }
+
+    /// Whether a recovery has had no leader, and was heard to be [refused](Self::note_contest) `within` this time.
+    pub fn is_contested(&self, recovery: &Directory, within: Duration) -> bool {
+        let is_fresh =
+            |(refused, at): (Lineage, Instant)| Some(refused) == recovery.lineage && at.elapsed() < within;
+        recovery.is_unused() && self.contested.lock().is_some_and(is_fresh)
+    }
+
     /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
     pub fn hear(
         &self,
@@ -110,7 +128,7 @@ impl Dissent {
         let store = self.store.lock().clone();
         // Until a recovery has had a leader, only the node that it was made on has a log, and only that one can be elected.
         let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
-        let can_stop = ours.is_unused() && !has_worked_since(theirs, &ours) && has_log();
+        let can_stop = ours.is_unused() && !has_worked_since(theirs, ours.lineage) && has_log();
         let objects = refused.is_some() && refused == ours.lineage;
         self.objector.send_if_modified(|objector| match *objector {
             None if objects && can_stop => {
@@ -127,14 +145,14 @@ impl Dissent {
 }
 
 /// Whether work has gone on under an earlier recovery than this one, which was also later than the `survivor`'s history.
-fn has_worked_since(survivor: Option<Lineage>, recovery: &Directory) -> bool {
-    survivor.zip(recovery.lineage).is_some_and(|(old, new)| new.recoveries() > old.recoveries() + 1)
+fn has_worked_since(survivor: Option<Lineage>, recovery: Option<Lineage>) -> bool {
+    survivor.zip(recovery).is_some_and(|(old, new)| new.recoveries() > old.recoveries() + 1)
 }
 
 /// Until the recovery has had a leader, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
 /// After that, only one that is known to be committed is.
 fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
-    let is_unused = theirs.is_unused() && !has_worked_since(ours.lineage, theirs);
+    let is_unused = theirs.is_unused() && !has_worked_since(ours.lineage, theirs.lineage);
     let known = if is_unused { u64::MAX } else { ours.witnessed };
     let acknowledges =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
