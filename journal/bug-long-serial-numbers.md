@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/clients/long_serial_numbers_merge.py`.
 
 Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/a_column_of_molecules_cannot_be_compared_with_zero.py`.
+
+A second round found that R took a serial number in quotes for a number of another size, and saw codes such as `"01"` only where the formula spelt them out, not in a variable. Both checks now go by the other side's value: `tests/bugs/clients/r_misses_codes_that_are_in_a_variable_or_long.py`.

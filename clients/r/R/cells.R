@@ -35,7 +35,7 @@ read_data <- function(data, uses, ..., formulas = list()) {
   dated <- character()
   read <- read_columns(data, wanted, ..., finish = function(column, found, name) {
     own <- wanted[[name]]$uses
-    if (isTRUE(found[["padded"]]) && "operand" %in% own && needs_its_zeros(name, own, formulas)) {
+    if (isTRUE(found[["padded"]]) && "operand" %in% own && needs_its_zeros(name, own, formulas, data)) {
       return(read_data(data[name], stats::setNames("text", name))[[1]])
     }
     if ("operand" %in% own) refuse_several_offsets(column, name)

@@ -15,15 +15,37 @@ compared_with <- function(call, name, scope) {
   if (is_plain) value_of(other[[1]], scope["env"])
 }
 
-# Whether a `call` ranks this text as it would the dates. The text of a midnight comes after that of its bare date.
+shapes_of <- function(text) unique(gsub("[0-9]", "0", unique(text[!is.na(text)])))
+
+# The offsets that moments name, with 130 for +01:30.
+offsets_in <- function(text) {
+  times <- gsub(":", "", sub("Z$", "+0", substring(unique(text[!is.na(text)]), 11)))
+  unique(as.double(regmatches(times, regexpr("[+-][0-9]+$", times))))
+}
+
+# Beside a moment, R reads all text by one format, and drops the rest: an offset, or all from a `T` on.
+is_read_whole <- function(text) {
+  shapes <- unique(gsub("0+([.]0+$)?", "0", shapes_of(text)))
+  length(shapes) <= 1 && all(grepl("^0[-/]0[-/]0( 0(:0){1,2})?$", shapes))
+}
+
+# Whether a `call` ranks this text as it would the dates.
 ranks_rightly <- function(call, other, name, text) {
-  all_are <- function(pattern) all(grepl(pattern, stats::na.omit(text)))
+  text <- text[!is.na(text)]
+  if (inherits(other, "POSIXt") && !is_read_whole(text)) return(FALSE)
   if (!is_call_to(call, ORDERS)) return(TRUE)
-  if (inherits(other, c("Date", "POSIXt"))) return(all_are("^[0-9]{4}([-/][0-9]{1,2}){2}"))
+  if (inherits(other, c("Date", "POSIXt"))) return(all(grepl("^[0-9]{4}([-/][0-9]{1,2}){2}", text)))
+  if (is.character(other) && length(offsets_in(c(other, text))) > 1) return(FALSE)
+  letters_rank_rightly(call, other, name, text)
+}
+
+# The text of a midnight comes after that of its bare date.
+letters_rank_rightly <- function(call, other, name, text) {
   marks <- if (is.character(other)) gsub("[0-9]", "0", substr(other[1], 1, 10)) else "0000-00-00"
   is_alike <- all(gsub("[0-9]", "0", substr(text, 1, nchar(marks))) == marks, na.rm = TRUE)
   from_midnight <- if (identical(call[[2]], as.name(name))) c("<", ">=") else c(">", "<=")
-  is_alike && startsWith(marks, "0000") && (all_are("^.{10}$") || is_call_to(call, from_midnight))
+  is_same <- is.character(other) && length(shapes_of(c(other, text))) == 1
+  is_alike && startsWith(marks, "0000") && (is_same || all(nchar(text) == 10) || is_call_to(call, from_midnight))
 }
 
 # `data` has been read, and has these columns as the text of dates.
@@ -31,9 +53,12 @@ with_meant_dates <- function(data, names, formulas) {
   formulas <- Filter(function(it) length(it) == 3 || !is.name(it[[2]]), formulas)
   for (name in names) {
     calls <- unlist(lapply(formulas, calls_on, name = name))
+    if (!length(calls)) next
     others <- lapply(calls, compared_with, name, list(data = data, env = environment(formulas[[1]])))
     need_dates <- vapply(calls, is_call_to, NA, CALENDAR) | vapply(others, is_plain_moment, NA)
-    moments <- if (length(calls) && all(need_dates)) as_times(data[[name]], name)
+    if (all(vapply(others, inherits, NA, "POSIXt"))) data[[name]] <- beside_moments(data[[name]], name)
+    if (!is.character(data[[name]])) next
+    moments <- if (all(need_dates)) as_times(data[[name]], name)
     if (isTRUE(zone_of(moments) != SEVERAL_OFFSETS)) {
       data[[name]] <- as_compared(moments)
     } else if (!all(unlist(Map(ranks_rightly, calls, others, MoreArgs = list(name, data[[name]]))))) {
@@ -42,6 +67,12 @@ with_meant_dates <- function(data, names, formulas) {
     }
   }
   data
+}
+
+# Moments without a zone stay text, which R puts on the session's clock.
+beside_moments <- function(text, name) {
+  are_zoned <- grepl("[Z+-]|UTC", substring(text[!is.na(text)], 11))
+  if (all(are_zoned)) as_times(text, name) else sub("([0-9])T", "\\1 ", text)
 }
 
 as_compared <- function(moments) structure(moments, class = union("cholla_moments", class(moments)))

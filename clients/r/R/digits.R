@@ -17,19 +17,30 @@ refuse_lost_digits <- function(expression, data, outside) {
   if (is_call_to(expression, c("%%", "%/%")) && isTRUE(all(values[[2]] >= 1e9))) return()
   # Nor does whether they equal a number of another size.
   if (is_call_to(expression, EQUALS)) {
-    values <- values[all(vapply(values[1:2], is_long, NA))]
+    values <- values[all(vapply(lapply(values[1:2], unspelt), is_long, NA))]
   }
   for (it in values) refuse_rounded(it, deparse1(expression), is_call_to(expression, SPELLS))
 }
 
+is_spelt_out <- function(values) is.character(values) || is.factor(values)
+
+unspelt <- function(values) if (is_spelt_out(values)) suppressWarnings(as.double(as.character(values))) else values
+
 # Whether formulas take a file's column of codes such as 01 for text, as `substr(code, 1, 2)` and `code == "01"` do.
-needs_its_zeros <- function(name, uses, formulas) {
-  has_padded <- function(it) if (is.call(it)) any(vapply(it, has_padded, NA)) else is.character(it) && grepl("^0.", it)
+needs_its_zeros <- function(name, uses, formulas, data) {
+  has_padded <- function(it) {
+    if (is.call(it) || is.vector(it, "list")) return(any(vapply(it, has_padded, NA)))
+    is_spelt_out(it) && any(grepl("^0.", it))
+  }
+  evaluated <- function(it) {
+    scope <- list(data = data, env = environment(formulas[[1]]))
+    if (has_columns(it, scope)) it else value_of(it, scope["env"])
+  }
   takes_text <- function(call) {
     is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) ||
-      is_call_to(call, EQUALS) && has_padded(call)
+      is_call_to(call, EQUALS) && has_padded(lapply(as.list(call)[-1], evaluated))
   }
-  calls <- unlist(lapply(formulas, calls_on, name = name))
+  calls <- Filter(function(it) !is_call_to(it, "$"), unlist(lapply(formulas, calls_on, name = name)))
   are_of_text <- vapply(calls, takes_text, NA)
   if (!any(are_of_text)) return(FALSE)
   if (all(uses %in% c("operand", LABELS), are_of_text | vapply(calls, is_call_to, NA, MAKES_LABELS))) return(TRUE)

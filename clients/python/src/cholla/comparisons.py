@@ -2,7 +2,7 @@
 
 import ast
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import pairwise
 from typing import Any
 
@@ -32,15 +32,24 @@ def is_only_compared_with_dates(name: str, trees: Sequence[ast.expr]) -> bool:
 
 def ranks_rightly(text: "pd.Series[Any]", trees: Sequence[ast.expr]) -> bool:
     """Whether text ranks as its dates would. That of a midnight comes after that of its bare date."""
-    shapes = set(text.dropna().drop_duplicates().str.replace(r"\d", "0", regex=True))
+    moments = text.dropna().drop_duplicates()
+    shapes = set(moments.str.replace(r"\d", "0", regex=True))
     for operator, other in _comparisons(str(text.name), trees):
-        start = re.sub(r"\d", "0", str(other.value))[:10] if isinstance(other, ast.Constant) else "0000-00-00"
-        is_alike = start.startswith("0000") and all(it.startswith(start) for it in shapes)
+        shape = re.sub(r"\d", "0", str(other.value)) if isinstance(other, ast.Constant) else "0000-00-00"
+        is_alike = shape.startswith("0000") and all(it.startswith(shape[:10]) for it in shapes)
+        if isinstance(other, ast.Constant) and (offsets := _offsets([str(other.value)])):
+            is_alike = is_alike and _offsets(moments) <= offsets
         if operator in ORDERS and not (
-            is_alike and (operator in (ast.Lt, ast.GtE) or set(map(len, shapes)) <= {8, 10})
+            is_alike and (operator in (ast.Lt, ast.GtE) or set(map(len, shapes)) <= {8, 10} or shapes == {shape})
         ):
             return False
     return True
+
+
+def _offsets(moments: Iterable[str]) -> set[int]:
+    """Those that the moments name, with 130 for +01:30."""
+    times = (it[10:].replace("Z", "+0").replace(":", "") for it in moments)
+    return {int(offset) for it in times for offset in re.findall(r"[+-]\d+$", it)}
 
 
 def _comparisons(name: str, trees: Sequence[ast.expr]) -> Iterator[tuple[type, ast.expr]]:
@@ -48,7 +57,7 @@ def _comparisons(name: str, trees: Sequence[ast.expr]) -> Iterator[tuple[type, a
     for node in (node for tree in trees for node in ast.walk(tree)):
         match node:
             case ast.Call(ast.Attribute(owner, method), arguments) if method in METHODS and _is_column(owner, name):
-                yield from ((METHODS[method], it) for it in arguments[-1:])
+                yield from ((METHODS[method], it) for it in arguments[:2][-1:])
             case ast.Compare(first, operators, others):
                 for operator, (left, right) in zip(map(type, operators), pairwise([first, *others]), strict=True):
                     if _is_column(left, name):
