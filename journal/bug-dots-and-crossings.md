@@ -11,3 +11,5 @@
 **Test.** `tests/bugs/clients/a_dot_explains_the_value_by_itself.py`, `tests/bugs/clients/a_dot_means_other_things_in_python_and_r.py`, `tests/bugs/clients/python_drops_a_square_beside_a_sum.py`, `tests/bugs/clients/r_still_reads_what_a_formula_leaves_out.py`, `tests/bugs/clients/r_fails_on_crossed_comparisons.py`.
 
 Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/a_misspelt_column_is_not_taken_out_of_a_dot.py`.
+
+That check then refused `. - geometry`, as independent testing found, because the points have become `x` and `y` by then. Both clients now keep the name of their column: `tests/bugs/clients/a_dot_can_no_longer_leave_out_the_geometry.py`.

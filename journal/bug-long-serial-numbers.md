@@ -13,3 +13,5 @@
 Independent testing of the fix found one more case, which is mended too: `tests/bugs/clients/a_column_of_molecules_cannot_be_compared_with_zero.py`.
 
 A second round found that R took a serial number in quotes for a number of another size, and saw codes such as `"01"` only where the formula spelt them out, not in a variable. Both checks now go by the other side's value: `tests/bugs/clients/r_misses_codes_that_are_in_a_variable_or_long.py`.
+
+It also found that R mapped a new file's `1` as another code than the data's `01`, since an expression may take new text. That is now refused, as it is for a factor: `tests/bugs/clients/r_maps_codes_without_their_zeros_wrongly.py`.

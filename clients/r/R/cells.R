@@ -187,6 +187,7 @@ of_new_sites <- function(column, found, name, uses, learnt) {
   # An expression may well make something of a new label, unless it could be taking a factor's codes.
   if (!is_factor && !is.numeric(column) && !(is.factor(learnt) && "operand" %in% uses)) {
     if (!has_text) return(if (inherits(learnt, "POSIXt")) in_units_of(learnt, column, name) else as.character(column))
+    if (identical(found$storage, "untyped")) refuse_other_zeros(column, name, is_unknown, learnt)
     text <- if (inherits(column, "POSIXt") && "time" %in% uses) with_offsets(column) else as.character(column)
     return(ifelse(is.na(places), text, as.character(learnt)[places]))
   }

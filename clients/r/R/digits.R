@@ -47,6 +47,13 @@ needs_its_zeros <- function(name, uses, formulas, data) {
   invalid("`", name, "` has leading zeros, and is used both as text and as numbers; make one a column of its own")
 }
 
+# A file's 1 may be a new code, or the data's 01 after a spreadsheet.
+refuse_other_zeros <- function(codes, name, are_new, known) {
+  bare <- function(text) sub("^0+([0-9]+)$", "\\1", text)
+  reason <- "is a code of the data but for leading zeros; write them alike"
+  refuse_cell(codes, name, are_new & bare(codes) %in% bare(known), reason)
+}
+
 refuse_rounded <- function(numbers, name, is_spelt = FALSE) {
   if (!is.numeric(numbers)) return()
   numbers <- as.double(numbers)

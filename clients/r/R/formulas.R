@@ -13,7 +13,9 @@ term_calls <- function(terms, further = NULL) {
 }
 
 # The same formula without what `. - remark` takes out. R would still read that, and mind its gaps.
-without_subtracted <- function(formula, data) {
+without_subtracted <- function(formula, data, geometry = NULL) {
+  # The column of points has left the data by now, but may be taken out all the same.
+  for (name in intersect(geometry, all.vars(formula))) data[[name]] <- logical(nrow(data))
   terms <- stats::terms(formula, data = data)
   in_terms <- if (length(labels(terms))) which(rowSums(attr(terms, "factors")) > 0)
   used <- c(attr(terms, "response"), attr(terms, "offset"), in_terms)

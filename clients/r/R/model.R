@@ -22,7 +22,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   source$frame[intersect(names(fitted[["constants"]]), names(source$frame))] <- NULL
   marks <- with_clock(marks, names(source$frame))
   located <- locate(source, coords, geographic, crs, formula, marks)
-  formula <- without_subtracted(formula, located$data)
+  formula <- without_subtracted(formula, located$data, source[["geometry"]])
   uses <- uses_of(located$data)
   for (it in if (length(fitted)) c(formula, located$coords, marks)) {
     parts <- if (length(it) == 3 || identical(it, located$coords)) variables_of(stats::terms(it, data = located$data)) else list(it[[2]])

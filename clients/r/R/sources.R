@@ -214,7 +214,8 @@ as_source <- function(data, expected, foresee) {
     if (any(grepl('^\\w+\\["undefined \\w* ?srs"', tolower(crs)))) crs <- NULL
     sites <- sf::st_coordinates(points)
     heights <- if ("Z" %in% colnames(sites)) unname(sites[, "Z"])
-    list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites[, 1:2, drop = FALSE], heights = heights, crs = crs)
+    list(frame = as.data.frame(sf::st_drop_geometry(points)), sites = sites[, 1:2, drop = FALSE], heights = heights, crs = crs,
+         geometry = attr(points, "sf_column"))
   } else {
     list(frame = as.data.frame(data))
   }

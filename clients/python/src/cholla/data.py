@@ -123,7 +123,7 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
             raise InvalidInput(
                 "the formula says what the mean is; drop `covariates` and `intercept`, or write `~ 0 + ...`"
             )
-        return Formula(value, source.frame)
+        return Formula(value, source.frame, source.geometry)
     if value is None:
         layers = [name for name in source.frame.columns if source.sites is not None and name not in source.sites]
         layers = [name for name in layers if name not in source.added and not (source.raster and name in DEGREES)]

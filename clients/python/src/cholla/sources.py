@@ -3,7 +3,7 @@
 import json
 import re
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass, field, replace
 from os import PathLike
 from os.path import expanduser
@@ -39,6 +39,7 @@ class Source:
         declared: What it says of its columns' meaning, such as "moments" or "ordered".
         undecoded: What to say of a name that is not in that header, if the header is in another encoding.
         added: The columns that only repeat the `sites` or the `heights`.
+        geometry: The name of the column that held the points.
         heights: The points' Z, if any has one.
         lost_system: The variable that a raster names for its coordinate system, if it has come without that.
         metres: The unit of a raster's axes, if it states that but no system.
@@ -53,6 +54,7 @@ class Source:
     raw: frozenset[str] = frozenset()
     added: frozenset[str] = frozenset()
     is_file: bool = False
+    geometry: Hashable = None
     heights: "pd.Series[float] | None" = None
     lost_system: str | None = None
     metres: float | None = None
@@ -171,7 +173,7 @@ def _points(points: Any) -> Source:
     names = ("lon", "lat") if crs and crs.is_geographic else ("x", "y")
     sites = pd.DataFrame(dict(zip(names, (geometry.x, geometry.y), strict=True)))
     frame = pd.DataFrame(points).drop(columns=geometry.name) if points.ndim == 2 else sites[[]]
-    source = _with_sites(frame, sites, crs, None)
+    source = replace(_with_sites(frame, sites, crs, None), geometry=geometry.name)
     if not geometry.has_z.any():
         return source
     added = {"z": geometry.z} if "z" not in frame and geometry.z.nunique() > 1 else {}

@@ -72,7 +72,7 @@ class Columns:
 class Formula:
     """As `Columns`, from a formula such as `log(zinc) ~ soil + poly(elevation, 2)`."""
 
-    def __init__(self, text: str, frame: pd.DataFrame) -> None:
+    def __init__(self, text: str, frame: pd.DataFrame, geometry: object) -> None:
         columns = [name for name in frame.columns if isinstance(name, str)]
         # Within a call, Python would take the name `PM2.5` for an attribute.
         dotted = {name for name in columns if "." in name and name.partition(".")[0] not in [*columns, "np", ""]}
@@ -92,7 +92,7 @@ class Formula:
         self._left, self._right = sides
         self._left_tokens = list(itertools.takewhile(lambda it: not _has_tilde(it), tokenize(text)))
         self._right_tokens = [it.token for it in tokenize(text)][len(self._left_tokens) :]
-        for name in (it.token for it in tokenize(text) if it.kind.value == "name" and it.token not in [*columns, *left, *right, "."]):
+        for name in (it.token for it in tokenize(text) if it.kind.value == "name" and it.token not in [*columns, geometry, *left, *right, "."]):
             raise InvalidInput(f"there is no column {name!r}, so the formula cannot take it out; the columns are {columns}")
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
