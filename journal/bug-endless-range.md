@@ -1,4 +1,4 @@
-# A fit of a strong trend did not converge (mended up to 2,000 sites)
+# A fit of a strong trend does not converge (open)
 
 **How it shows.** About one in a hundred [drawn fits](fits-checked.md) ends unconverged, such as 7006:687, and 7007:112, 138, 152 and 174. Each has a strong trend that is not in its mean, and most are by REML.
 They say that the peak may lie beyond a refused point, so no answer is wrong. Found by those checks.
@@ -15,12 +15,14 @@ as the smoother of these fields grow in their slopes too.
 **Also tried:** a profile along the range, by fits that hold it. Case 7006:687 ends at a range of 40,000 widths. At a tenth of that, at 0.3 of it and at all of it, such fits converge, to 207.81, 207.89 and 207.97. At three times it they are refused again.
 So the profile rises by 0.16 for each tenfold, right up to the wall. The unconverged fit is within 0.002 of the best that was reached, and is right not to call that a peak.
 
-**Fix** (`optimizer/src/differences.rs`). The wall is only that of the gradient. Values alone, by a simplex search, gave 207.88, 208.01 and 208.10 at ranges of 1e4, 1e5 and 1e6 widths, and the search's bound is at the last.
-So a climb that is refused a point asks for its value alone, and for two more along each axis. Their differences are the gradient. The information is that of the climb's best point, so it shapes the steps but gives no standard errors.
-Case 7006:687 now converges at 208.107 in 24 evaluations, and says that its range is on the bound. It had stopped at 208.007 after 44.
+**Tried and undone: a climb by differences** (219bf3f0). The wall is only that of the gradient. Values alone, by a simplex search, gave 207.88, 208.01 and 208.10 at ranges of 1e4, 1e5 and 1e6 widths, and the search's bound is at the last.
+So up to 2,000 sites, a climb that was refused a point took its gradient from values along each axis, and its information from the climb's best point. Case 7006:687 then converged at 208.107 in 24 evaluations, where it stops at 208.007 after 44.
 
-**Still open.** That takes nine factorizations in double-double for a point, so it is done only up to 2,000 sites. Above 10,000 there is [no double-double at all](bug-refused-points.md). Put the trend in the mean, or fix the range.
+But independent testing found fits of 30 and 60 sites that said `converged` 37 and 49 below points that the exact likelihood reaches. A tenth of the nugget alone gained 11 and 23. The old information was handed on for ever,
+while the nugget's axis was rescaled at each point, so the climb foresaw no gain. That is worse than an honest "not converged". What is left to try is a curvature from second differences, or a gradient in double-double.
 
-**Test.** `tests/bugs/fits/a_strong_trend_keeps_reml_from_converging.py`.
+**What to do.** Put the trend in the mean, or fix the range.
 
-Cost: a fit that meets such refusals takes more evaluations, which count towards its limit.
+**Tests.** In `tests/bugs/fits`, `a_strong_trend_keeps_reml_from_converging.py` is expected to fail, and `a_climb_by_differences_converges_on_a_slope.py` passes.
+
+Cost: such a fit takes up to three times as many evaluations before it gives up.

@@ -191,7 +191,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A rare level got a fit of millions of rows refused](bug-rare-level-in-a-sample.md)
 - [A fit missed a narrow peak in the angle (mended, but for the ratio's bound)](bug-narrow-peaks.md)
 - [R found effects of patches, regions, days and stations in flat data](bug-patches-in-a-weak-field.md)
-- [A fit of a strong trend did not converge (mended up to 2,000 sites)](bug-endless-range.md)
+- [A fit of a strong trend does not converge (open)](bug-endless-range.md)
 - [A fit at isotropy tried one point five times, and gave up](bug-repeated-step-at-the-tip.md)
 - [R found effects of days in a spacetime model, and of strips under anisotropy](bug-days-and-strips.md)
 - [Profile intervals that ended on a plateau](bug-intervals-on-a-plateau.md)
@@ -500,3 +500,5 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [One late row multiplied a period's times](bug-spacing-of-periods.md)
 - [Codes lost their zeros in R's formulas, and a named layer was passed over](bug-codes-keywords-and-layers.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)
+- [A faulty mountain station gets the sound ones flagged (open)](bug-faulty-mountain-station.md)
+- [R's `anova` found days and stations without an effect (partly open)](bug-false-days-and-stations.md)

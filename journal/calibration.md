@@ -72,7 +72,7 @@ That commit has [one bound for the smoothness](bug-least-smoothness.md) and the 
 
 ## Again, with hold-outs and differences
 
-These runs follow [hold-outs](hold-outs.md) and the [gradient by differences](bug-endless-range.md), which panels do not use. The first two are small, since the machine was crowded.
+These runs follow [hold-outs](hold-outs.md) and the [gradient by differences](bug-endless-range.md), which panels did not use, and which was later undone. The first two are small, since the machine was crowded.
 
 | Study | Seeds from | Result |
 |---|---|---|

@@ -27,15 +27,37 @@ random_levels_tail <- function(fit, others) {
   once(fit, paste("random", toString(which(is_tested))), no_effects_tail(fit, mean, level))
 }
 
-# The cluster's test of effects by `level`, in the fit's model with this `mean`.
+# The cluster's test of effects by `level`, in the fit's model with this `mean`. It starts from estimates that the
+# levels have distorted, and may stay on a lesser peak without the effects. So that model is also fitted afresh.
 no_effects_tail <- function(fit, mean, level) {
+  tried <- function(model, ...) {
+    tryCatch(
+      run_again(model, mean = mean, standard_errors = FALSE, ...),
+      cholla_error = function(error) if (error$code %in% c("cancelled", "unavailable")) stop(error)
+    )
+  }
+  afresh <- tried(replace(fit, "parameters", list(fit$parameters[names(fit$fixed)])))
   fit$spatial$marks$effects <- ~level
   fit$spatial$effects <- NULL
   fit$spatial$columns[[MARKS[["effects"]]]] <- as.double(level)
   fit$parameters[["effect_variance"]] <- fit$parameters[["variance"]] / 4
-  again <- tryCatch(
-    run_again(fit, mean = mean, test = list(effect_variance = 0), standard_errors = FALSE),
-    cholla_error = function(error) if (error$code %in% c("cancelled", "unavailable")) stop(error)
-  )
-  c(again[["test"]]$p_value, NA_real_)[1]
+  again <- tried(fit, test = list(effect_variance = 0))
+  gain <- again[["loglik"]] - afresh[["loglik"]]
+  if (!length(gain) || is.null(again[["test"]]$p_value)) return(NA_real_)
+  max(again[["test"]]$p_value, stats::pchisq(2 * gain, 1, lower.tail = FALSE) / 2)
+}
+
+HIDDEN <- "the mean gives each site its own level, which cannot be told from random effects or a field that lasts"
+
+# Whether a model in time estimates the variance of its sites' effects, though its mean takes up all of them and the
+# columns of `others` do not. The data then say nothing of how far the sites may differ by chance.
+hides_effects <- function(fit, others) {
+  is_estimated <- "effect_variance" %in% setdiff(names(fit$parameters), names(fit$fixed))
+  if (!is_estimated || !"time_range" %in% names(fit$parameters) || !is.null(mark_of(fit, "effects"))) return(FALSE)
+  design <- stats::model.matrix(fit)
+  site <- do.call(paste, as.data.frame(unname(fit$spatial$sites)))
+  if (length(unique(site)) > ncol(design)) return(FALSE)
+  indicators <- outer(site, unique(site), "==") + 0
+  takes_all <- function(columns) !ncol(contrasts_beyond(columns, indicators))
+  takes_all(design) && !takes_all(others)
 }

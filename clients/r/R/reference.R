@@ -99,6 +99,7 @@ tail_against <- function(against, statistic, df, second) {
 wald_tail <- function(fit, at, statistic, ...) {
   if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
   others <- stats::model.matrix(fit)[, !at, drop = FALSE]
+  if (hides_effects(fit, others)) return(HIDDEN)
   tail_against(reference(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
 }
 
@@ -111,6 +112,7 @@ mean_quantiles <- function(fit, name, level) {
 # The tail of a likelihood ratio, by way of Wald's statistic that goes with it in a linear model.
 ratio_tail <- function(large, others, statistic, df) {
   if (is_too_smooth(large, others = others)) return(TOO_SMOOTH)
+  if (hides_effects(large, others)) return(HIDDEN)
   against <- reference(large, others)
   if (!is.null(against$withheld)) return(against$withheld)
   rows <- sum(row_weights(large))

@@ -13,7 +13,6 @@
 //! | `correction`  | the true curvature for those steps, as the warm start has measured it      |
 //! | `newton`      | the same, measured by a climb itself once it has stalled                   |
 //! | `tip`         | its steps where the likelihood has no gradient                             |
-//! | `differences` | a gradient from values alone, where double precision gives none            |
 //! | `closer`      | a closer approach to the peak, for the observed information                |
 //! | `uncertainty` | standard errors                                                            |
 //! | `intervals`   | profile likelihood intervals                                               |
@@ -27,7 +26,6 @@ pub mod chi_squared;
 mod closer;
 mod components;
 mod correction;
-mod differences;
 mod ending;
 mod hypothesis;
 mod intervals;
@@ -56,7 +54,6 @@ use serde::{Deserialize, Serialize};
 
 use self::closer::Closer;
 pub use self::correction::Correction;
-use self::differences::Differences;
 use self::ending::Ending;
 pub use self::intervals::DEFAULT_LEVEL;
 pub use self::panel_start::bytes_for_large_panel;
@@ -189,8 +186,6 @@ pub struct Search {
     resumptions: u32,
     /// How many more evaluations the climbs may have.
     budget: u32,
-    /// For the points that were refused with a gradient, each with the number of its climb.
-    differences: VecDeque<(usize, Differences)>,
     closer: Option<Closer>,
     ending: Option<Ending>,
     asked: VecDeque<Query>,
@@ -213,8 +208,6 @@ struct Query {
 enum Purpose {
     /// The climb with this number.
     Climb(usize),
-    /// The first of the [differences](Search::differences).
-    Difference,
     Closer,
     Ending(ending::Errand),
 }
@@ -273,7 +266,6 @@ impl Search {
             leads: Leads::default(),
             resumptions: 0,
             budget,
-            differences: VecDeque::new(),
             closer: None,
             ending: None,
             asked: VecDeque::new(),
@@ -316,8 +308,7 @@ impl Search {
     /// The parameters whose derivatives it needs at the models that it has just asked for.
     pub fn derivatives(&self) -> Vec<String> {
         let space = self.space();
-        let is_difference = self.asked.front().is_some_and(|it| matches!(it.purpose, Purpose::Difference));
-        let is_needed = !is_difference && (self.ending.is_some() || self.peaks.first().needs_gradient());
+        let is_needed = self.ending.is_some() || self.peaks.first().needs_gradient();
         space
             .parameters()
             .into_iter()
@@ -331,11 +322,6 @@ impl Search {
     pub fn ask(&mut self) -> Step {
         if let Some(error) = &self.failure {
             return Step::Failed(error.clone());
-        }
-        if let Some((_, differences)) = self.differences.front().filter(|_| self.asked.is_empty()) {
-            let factor = self.factor_for(self.peaks.highest().height(), None);
-            let query = |model| Query { purpose: Purpose::Difference, model, factor, is_best: false };
-            self.asked = differences.wanted().into_iter().map(query).collect();
         }
         while self.asked.is_empty() {
             self.peaks.try_again(&self.scales);
@@ -404,13 +390,8 @@ impl Search {
     pub fn tell(&mut self, mut outcome: Result<Value, Error>) {
         let Some(query) = self.asked.pop_front() else { return };
         let is_climb = matches!(query.purpose, Purpose::Climb(_));
-        self.budget =
-            self.budget.saturating_sub((is_climb || matches!(query.purpose, Purpose::Difference)).into());
-        let may_repeat = match query.purpose {
-            Purpose::Climb(_) => !query.is_best && self.can_afford(1),
-            Purpose::Difference => false,
-            Purpose::Closer | Purpose::Ending(_) => true,
-        };
+        self.budget = self.budget.saturating_sub(is_climb.into());
+        let may_repeat = !query.is_best && (self.budget as usize > self.asked.len() || !is_climb);
         if let (true, Ok(value)) = (is_climb, &outcome)
             && let Some(model) = self.sharpening(value)
         {
@@ -431,14 +412,6 @@ impl Search {
             {
                 return self.asked.push_back(Query { factor: SECOND_CHANCE, ..query });
             }
-            Err(Code::Inaccurate | Code::NotPositiveDefinite)
-                if let Purpose::Climb(nth) = query.purpose
-                    && self.may_differ()
-                    && let Some(differences) = Differences::new(self.peaks.nth(nth), query.model)
-                    && self.can_afford(differences.count()) =>
-            {
-                return self.differences.push_back((nth, differences));
-            }
             // One model may need the whole factor, and its memory, where the others do not.
             Ok(_) | Err(Code::NotPositiveDefinite | Code::Inaccurate | Code::TooLarge) => {}
             Err(_) => self.failure = outcome.as_ref().err().cloned(),
@@ -447,30 +420,10 @@ impl Search {
         let outcome = outcome.map(|value| space.as_searched(space.scale.times(value, 1.0 / query.factor)));
         match (query.purpose, &mut self.ending) {
             (Purpose::Climb(nth), _) => self.peaks.tell(nth, outcome),
-            (Purpose::Difference, _) => {
-                let (nth, differences) = &mut self.differences[0];
-                if let Some(outcome) = differences.tell(outcome) {
-                    self.peaks.tell(*nth, outcome);
-                    self.differences.pop_front();
-                }
-            }
             (Purpose::Closer, _) => self.closer.as_mut().expect("it has asked").climb.tell(outcome),
             (Purpose::Ending(errand), Some(ending)) => ending.tell(errand, outcome, &self.scales),
             (Purpose::Ending(_), None) => unreachable!("only an ending has errands"),
         }
-    }
-
-    /// Whether the climbs may have so many more evaluations than are planned.
-    fn can_afford(&self, more: usize) -> bool {
-        let planned = self.asked.len() + self.differences.iter().map(|it| it.1.count()).sum::<usize>();
-        self.budget as usize >= planned + more
-    }
-
-    /// Whether a point that a climb has just been refused may have a value without its gradient, and cheaply.
-    fn may_differ(&self) -> bool {
-        self.scales.sites <= differences::MOST_SITES
-            && !self.space().guess.is_of_panels()
-            && !self.derivatives().is_empty()
     }
 
     /// The best multiple of an evaluated model, if that is so far away that the likelihood there does not follow from this one.

@@ -55,10 +55,6 @@ impl Peaks {
         &self.climbs[0]
     }
 
-    pub fn nth(&self, nth: usize) -> &Climb {
-        &self.climbs[nth]
-    }
-
     /// The models that are to be evaluated next, each with the number of its climb. None when all is done.
     pub fn wanted(&self) -> Vec<(usize, Model)> {
         match (self.first().next(), self.first().best()) {
