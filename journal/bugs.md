@@ -498,5 +498,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A fit was applied to data in other units](bug-fits-on-unlike-data.md)
 - [R could not write the night when summer time ends](bug-an-hour-twice-in-a-raster.md)
 - [One late row multiplied a period's times](bug-spacing-of-periods.md)
+- [A square plot's means, and subtotals among names, were fitted](bug-totals-taken-for-sound-rows.md)
 - [Codes lost their zeros in R's formulas, and a named layer was passed over](bug-codes-keywords-and-layers.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)

@@ -8,6 +8,8 @@ use crate::part::Part;
 
 /// A row is refused if a measurement would agree so well at most this often.
 const CHANCE: f64 = 1e-5;
+/// The same for each of several rows that are named like subtotals.
+const NAMED_CHANCE: f64 = 1e-3;
 /// Among fewer sites, one may well be the middle or the sum of the others, by the design of a plot or a grid.
 const MANY: f64 = 10.0;
 /// The share of a number that single precision may have lost.
@@ -16,8 +18,10 @@ const ROUNDING: f64 = 2e-7;
 const GRID_SLACK: f64 = 0.02;
 /// The least chance that a site is midway between the outermost ones, as a source amid rings is by design.
 const CENTRAL: f64 = 0.1;
-/// Sites on evenly turned spokes vary alike along both axes, within this share. Their middle is central by design too.
+/// Sites on evenly turned spokes vary alike in all directions, within this share. Their middle is central by design too.
 const STAR_SLACK: f64 = 0.005;
+/// So do those of a square. But the hub of three or five spokes is off the middle of their extent, by over this share.
+const LOPSIDED: f64 = 0.025;
 /// So many first rows may sum up those below them: a grand total, and the first group's.
 const HEADS: usize = 2;
 /// Any row of a run has its chance to agree. One that sums up all the rest of its file counts as one of so many.
@@ -35,6 +39,8 @@ struct Run {
     /// The first, and the sum of the squares of the differences from it.
     first: f64,
     squares: f64,
+    /// The sum of the products of those differences with the first column's.
+    products: f64,
     least: f64,
     most: f64,
     last: f64,
@@ -50,6 +56,7 @@ impl Run {
         sum: 0.0,
         first: 0.0,
         squares: 0.0,
+        products: 0.0,
         least: f64::INFINITY,
         most: f64::NEG_INFINITY,
         last: f64::INFINITY,
@@ -128,13 +135,45 @@ fn agreement(number: f64, summary: f64, slack: f64) -> Option<f64> {
     None
 }
 
+fn join(runs: &mut [Run], row: &[f64]) {
+    for (column, &number) in row.iter().enumerate() {
+        runs[column].add(number);
+        runs[column].products += (number - runs[column].first) * (row[0] - runs[0].first);
+    }
+}
+
+/// Whether sites may lie on an odd number of evenly turned spokes.
+fn is_star(x: &Run, y: &Run) -> bool {
+    let shift = |it: &Run| it.sum / it.count - it.first;
+    let covariance = y.products / y.count - shift(x) * shift(y);
+    let is_lopsided = |it: &Run| it.distance(it.least.midpoint(it.most)) > LOPSIDED * (it.most - it.least);
+    (x.variance() - y.variance()).hypot(2.0 * covariance) <= STAR_SLACK * y.variance()
+        && (is_lopsided(x) || is_lopsided(y))
+}
+
+/// Some consecutive rows, of which it is not known what their columns hold.
+#[derive(Default)]
+pub struct Group(Vec<Run>);
+
+impl Group {
+    pub fn add(&mut self, row: &[f64]) {
+        self.0.resize(row.len(), Run::EMPTY);
+        join(&mut self.0, row);
+    }
+
+    pub fn is_summed_up_by(&self, row: &[f64]) -> bool {
+        self.0.iter().zip(row).filter_map(|(run, &number)| run.chance_of(number)).product::<f64>()
+            <= NAMED_CHANCE
+    }
+}
+
 /// Whether a `row` sums up some others. It has two coordinates, and then the values. So many `tries` had their chance.
 fn sums_up(row: &[f64], others: &[Run], tries: f64) -> bool {
     let chance = |column: usize| others[column].chance_of(row[column]);
     let Some(of_site) = chance(0).and_then(|x| Some(x * chance(1)?)) else { return false };
     let is_far = (0..2).all(|axis| others[axis].is_far_from(row[axis]));
-    let is_star = (others[0].variance() / others[1].variance() - 1.0).abs() <= STAR_SLACK;
-    let of_site = if is_star && !is_far { of_site.max(CENTRAL * CENTRAL) } else { of_site };
+    let of_site =
+        if is_star(&others[0], &others[1]) && !is_far { of_site.max(CENTRAL * CENTRAL) } else { of_site };
     // Only a site may be round by design.
     let of_value = |column: usize| Some(chance(column)? * others[column].share_as_coarse(row[column]));
     match (2..row.len()).filter_map(of_value).reduce(f64::min) {
@@ -195,17 +234,15 @@ impl Sums {
         for index in 0..part.rows {
             row.clear();
             row.extend(self.columns.iter().map(|&column| censuses[column].latest[index]));
-            let join =
-                |runs: &mut [Run]| runs.iter_mut().zip(&row).for_each(|(run, &number)| run.add(number));
             if index + 1 == part.rows {
                 self.foot = sums_up(&row, &self.above, AT_AN_END).then(|| part.place(index));
             }
             if sums_up(&row, &self.above, self.above[0].count) {
                 self.found.get_or_insert_with(|| part.place(index));
             }
-            join(&mut self.above);
+            join(&mut self.above, &row);
             for (place, head, below) in &mut self.heads {
-                join(below);
+                join(below, &row);
                 if sums_up(head, below, below[0].count) {
                     self.found.get_or_insert_with(|| place.clone());
                 }

@@ -2,12 +2,14 @@
 //! even where [arithmetic](crate::sums) does not.
 
 use std::borrow::Cow;
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use csv::StringRecord;
 
 use crate::cells::labels::trimmed;
 use crate::error::Place;
+use crate::sums::Group;
 
 const TOTALS: &[&str] = &[
     "total",
@@ -87,6 +89,9 @@ struct Series {
     labels: BTreeMap<String, Option<Place>>,
     /// How many name a group that the row above is in.
     echoes: usize,
+    /// The rows since its last, and how many of its rows sum up such a group.
+    group: Group,
+    summaries: usize,
 }
 
 impl Series {
@@ -100,13 +105,22 @@ impl Series {
         }
     }
 
+    /// Takes the `numbers` of any row from its first on.
+    fn follow(&mut self, numbers: &[f64], row: usize) {
+        if self.ends.is_some_and(|[_, last]| last == row) {
+            self.summaries += usize::from(std::mem::take(&mut self.group).is_summed_up_by(numbers));
+        } else {
+            self.group.add(numbers);
+        }
+    }
+
     /// Each group has one subtotal, while a category such as `Total nitrogen` comes again.
     /// It stands above its group or below, so one is at an end of the table, beside at most a few grand totals.
     /// Elsewhere it takes more to tell them from names such as `Mean Chey`.
     fn first_subtotal(&self, rows: usize) -> Option<Place> {
         let lone = || self.labels.values().flatten().copied();
         let is_at_an_end = self.ends.is_some_and(|[first, last]| first <= 2 || last + 3 >= rows);
-        let is_likely = is_at_an_end || self.echoes >= 2;
+        let is_likely = is_at_an_end || self.echoes >= 2 || self.summaries >= 2;
         lone().min().filter(|_| is_likely && lone().count() >= 2 && 2 * self.count < rows)
     }
 }
@@ -158,6 +172,10 @@ impl Totals {
             marked.strongest = marked.strongest.max(mark);
             marked.open_their_rows &= nth == 0;
         }
+        let numbers = LazyCell::new(|| Vec::from_iter(row.iter().map(rough_number)));
+        for series in self.series.values_mut().filter(|it| it.count <= FEW) {
+            series.follow(&numbers, self.rows);
+        }
         row.as_slice().clone_into(&mut self.above);
     }
 
@@ -190,6 +208,11 @@ fn word_at_an_end(cell: &str) -> Option<&'static str> {
     let ends = [words.next()?, words.next_back()?].map(caseless);
     let has = |word: &&str| ends.iter().any(|end| end.eq_ignore_ascii_case(word));
     TOTALS.iter().chain(MEANS).copied().find(has).filter(|_| !["above", "below"].iter().any(has))
+}
+
+/// The columns' notations are not known yet, so a comma counts as a point.
+fn rough_number(cell: &str) -> f64 {
+    trimmed(cell).replace(',', ".").parse().unwrap_or(f64::NAN)
 }
 
 /// For a comparison that minds no case in ASCII.

@@ -14,12 +14,13 @@ pub fn doubt([x, y, times]: [&[f64]; 3], are_dates: bool) -> Option<&'static str
     let own = distinct(times);
     let lattice = Lattice::through(&own)?;
     let is_unit = (lattice.step - 1.0).abs() < 1e-6;
-    if is_unit && are_dates {
+    let has_most = 5 * own.len() >= 3 * lattice.count;
+    if is_unit && are_dates && has_most {
         return None;
     }
     let single_steps =
         own.iter().tuple_windows().filter(|&(&a, &b)| lattice.index(b) - lattice.index(a) == 1);
-    let is_sparse = 5 * own.len() < 3 * lattice.count && 3 * single_steps.count() < 2 * (own.len() - 1);
+    let is_sparse = !has_most && 3 * single_steps.count() < 2 * (own.len() - 1);
     let rows = izip!(x, y, times).map(|(x, y, &time)| ([x.to_bits(), y.to_bits()], lattice.index(time)));
     let at_one_site = rows.sorted_unstable().dedup().tuple_windows().filter(|(a, b)| a.0 == b.0);
     let gaps = at_one_site.map(|(a, b)| b.1 - a.1).counts();
