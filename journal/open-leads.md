@@ -4,9 +4,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 
 | Lead | How it is known |
 |---|---|
-| Without extended attributes, a cluster of one that is given an older ledger still erases files that this ledger knows as deleted, lent or parts | reading |
 | If a recovery forgets a second owner's upload of the same bytes, the first owner's deletion erases them | reading |
-| A recovery waits while a node of an earlier release is up, since that could not object with a longer log. No test shows it | tried once |
 | Rival recoveries are ordered by their machines' clocks, so a wrong clock can cost one more `cholla recover` | reading |
 | A voter that is sent a snapshot does not wait for room | reading |
 | Disks that 555d46dc has filled stop the cluster when it is upgraded, or only restarted | seen |
@@ -18,6 +16,5 @@ Each comes from reading or from one sighting, by independent testing or review o
 | The filter's maps of smooth panels can have variances millions of times too large, with a warning | seen |
 | Python refuses `log(yield) + I(log(yield) * yield)` | seen |
 | An unnamed row of means can be fitted if the sites evenly fill an equilateral triangle | reading |
-| A voter that gives up an old log for a refused recovery turns back only to a living leader, so it may need one more restart | reading |
 | While a cluster that refuses a recovery has no leader, its sound voters advise moving their own folders away | seen |
 | R's `anova` may reject too often for a factor of the stations, if the sites' effects are fixed, named or left out | not measured |
