@@ -119,8 +119,6 @@ pub struct Context {
     pub dissent: Dissent,
     /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
-    /// When a node last could not read this one's new recovery.
-    unread: Mutex<Option<Instant>>,
     stranger: Warning,
     pub stop: CancellationToken,
 }
@@ -153,7 +151,6 @@ impl Context {
             health: Mutex::default(),
             dissent: Dissent::default(),
             refusal: Mutex::default(),
-            unread: Mutex::default(),
             stranger: Warning::default(),
             stop: CancellationToken::new(),
         }
@@ -268,13 +265,12 @@ impl Context {
             }
         })?;
         if reply.is_empty() && self.directory.borrow().is_a_new_recovery() {
-            *self.unread.lock() = Some(Instant::now());
-            let why = "it cannot read this recovery; if it runs an earlier release, upgrade it".into();
-            self.note_refusal(crate::Error::Refused { node: to, why });
+            self.dissent.note_unread(to);
         }
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         let answer = self.meet(&theirs).then_some(answer).flatten();
+        self.dissent.note_read(to);
         if theirs.from != to && (!to_a_seed || self.could_count_as_a_vote(to, service)) {
             if self.stranger.is_due() {
                 tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");
@@ -295,11 +291,6 @@ impl Context {
         let is_voter = self.directory.borrow().voters.contains(&dialled);
         let store = self.store.lock().clone();
         matches!(service, Service::Raft | Service::Snapshots) || is_voter || store.is_some_and(is_in_log)
-    }
-
-    /// Whether a node of an earlier release is about, which cannot object to this recovery even if its log is longer.
-    pub fn is_recovery_unread(&self) -> bool {
-        self.unread.lock().is_some_and(|at| at.elapsed() < self.config.failure_timeout)
     }
 
     pub fn note_refusal(&self, refusal: crate::Error) {
@@ -345,10 +336,9 @@ impl Context {
         self.endpoint.serve(service as u8, move |_, request| {
             let context = context.upgrade().filter(|context| !context.stop.is_cancelled());
             async move {
-                let (Some(context), Ok((theirs, question))) = (context, decode::<(Greeting, Q)>(&request))
-                else {
-                    return Bytes::new();
-                };
+                // An empty reply would say that this node, which is stopping, cannot read the call.
+                let Some(context) = context else { return encode(&()) };
+                let Ok((theirs, question)) = decode::<(Greeting, Q)>(&request) else { return Bytes::new() };
                 let is_welcome = context.meet(&theirs);
                 if !is_welcome && theirs.refused.is_none() && context.would_replace(&theirs.directory) {
                     let (context, caller) = (context.clone(), theirs.from);

@@ -3,6 +3,8 @@
 //! `cholla recover` sees one disk, and another survivor may have more. That one keeps its log, and says so in every
 //! greeting. If the recovery has had no leader yet, its node gives up its seat, so that the operator can recover from
 //! the longer log instead and lose nothing. See `journal/bug-recovery-from-a-lagging-disk.md`.
+//!
+//! An objection never lapses with time, since its node may only be restarting or cut off.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -13,8 +15,11 @@ use tokio::sync::watch;
 
 use crate::Error;
 use crate::directory::{Directory, Lineage};
-use crate::disk::store::{Contents, Store};
+use crate::disk::store::{Contents, Objection, Objectors, Store};
 use crate::raft::Entry;
+
+const UNREAD: &str = "it cannot read this recovery, and may have results that the recovery lacks; upgrade it and start it \
+    or, if it is gone for good, stop the recovered node and run `cholla recover` on it again";
 
 #[derive(Default)]
 pub struct Dissent {
@@ -24,8 +29,8 @@ pub struct Dissent {
     refused: Mutex<Option<Directory>>,
     /// The recovery that a node of a used history was last heard to refuse, and when.
     contested: Mutex<Option<(Lineage, Instant)>>,
-    /// The node that refuses this one's.
-    objector: watch::Sender<Option<SocketAddr>>,
+    /// The nodes that hold up this one's.
+    objectors: watch::Sender<Objectors>,
 }
 
 impl Dissent {
@@ -43,36 +48,45 @@ impl Dissent {
     pub fn outbid(&self, ours: &Directory) -> Option<Directory> {
         let theirs = self.refused.lock().clone()?;
         let (own, rival) = ours.lineage.zip(theirs.lineage)?;
-        (ours.is_unused() && theirs.is_unused() && own.kept_more_than(rival) && self.objector().is_none())
+        (ours.is_unused() && theirs.is_unused() && own.kept_more_than(rival) && self.objectors().is_empty())
             .then(|| Directory { lineage: Some(own.replacing(rival)), ..ours.clone() })
     }
 
-    pub fn objector(&self) -> Option<SocketAddr> {
-        *self.objector.borrow()
+    pub fn objectors(&self) -> Objectors {
+        self.objectors.borrow().clone()
     }
 
-    /// Takes up an objection that was made before the node's start.
-    pub fn recall(&self, objector: Option<SocketAddr>) {
-        self.objector.send_replace(objector);
+    pub fn watch_objectors(&self) -> watch::Receiver<Objectors> {
+        self.objectors.subscribe()
+    }
+
+    fn objector(&self, objection: Objection) -> Option<SocketAddr> {
+        self.objectors.borrow().iter().find(|(_, it)| **it == objection).map(|(&node, _)| node)
+    }
+
+    /// Takes up the objections that were made before the node's start.
+    pub fn recall(&self, remembered: Objectors) {
+        self.objectors.send_modify(|objectors| objectors.extend(remembered));
     }
 
     /// Why no leader answers, if this is why.
     pub fn outage(&self, me: SocketAddr) -> Option<Error> {
-        self.objector.borrow().or(self.refused().map(|_| me)).map(Error::LongerLog)
+        let unread = self.objector(Objection::Unread).map(|node| Error::Refused { node, why: UNREAD.into() });
+        self.objector(Objection::LongerLog).or(self.refused().map(|_| me)).map(Error::LongerLog).or(unread)
     }
 
     /// For a node that has taken up another history.
     pub fn forget(&self) {
         self.refused.lock().take();
-        self.objector.send_replace(None);
+        self.objectors.send_replace(Objectors::new());
     }
 
     pub async fn until_opposed(&self) {
-        drop(self.objector.subscribe().wait_for(Option::is_some).await);
+        drop(self.objectors.subscribe().wait_for(|objectors| !objectors.is_empty()).await);
     }
 
     pub async fn until_unopposed(&self) {
-        drop(self.objector.subscribe().wait_for(Option::is_none).await);
+        drop(self.objectors.subscribe().wait_for(Objectors::is_empty).await);
     }
 
     /// Stands up for the log of a store that has just been opened, and is of the `remembered` lineage.
@@ -130,16 +144,32 @@ impl Dissent {
         let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
         let can_stop = ours.is_unused() && !has_worked_since(theirs, ours.lineage) && has_log();
         let objects = refused.is_some() && refused == ours.lineage;
-        self.objector.send_if_modified(|objector| match *objector {
-            None if objects && can_stop => {
+        self.objectors.send_if_modified(|objectors| match objectors.get(&from) {
+            _ if !ours.is_unused() => !std::mem::take(objectors).is_empty(),
+            _ if theirs == ours.lineage => objectors.remove(&from).is_some(),
+            Some(Objection::LongerLog) if theirs.is_none() => objectors.remove(&from).is_some(),
+            None | Some(Objection::Unread) if objects && can_stop => {
                 tracing::error!("{}", Error::LongerLog(from));
-                objector.replace(from).is_none()
+                objectors.insert(from, Objection::LongerLog);
+                true
             }
-            Some(node) if node == from && (theirs.is_none() || theirs == ours.lineage) => {
-                objector.take().is_some()
-            }
-            Some(_) if !ours.is_unused() => objector.take().is_some(),
             _ => false,
+        });
+    }
+
+    /// Notes that a node could not read this one's new recovery. It could not have objected either, however long its log.
+    pub fn note_unread(&self, node: SocketAddr) {
+        self.objectors.send_if_modified(|objectors| {
+            let is_new = !objectors.contains_key(&node);
+            objectors.entry(node).or_insert(Objection::Unread);
+            is_new
+        });
+    }
+
+    /// Notes that a node has answered, and so has compared its log with this one's recovery. [Hear](Self::hear) it first.
+    pub fn note_read(&self, node: SocketAddr) {
+        self.objectors.send_if_modified(|objectors| {
+            objectors.get(&node) == Some(&Objection::Unread) && objectors.remove(&node).is_some()
         });
     }
 }

@@ -12,7 +12,7 @@ use openraft::EntryPayload;
 
 use super::folder::holding;
 use super::machine::Applied;
-use super::store::{Store, Write};
+use super::store::{Objectors, Store, Write};
 use super::{archive, aside};
 use crate::clock::time_of_day;
 use crate::directory::{Directory, Lineage};
@@ -154,7 +154,7 @@ pub(crate) async fn restart_history(
     let directory = first_directory(lineage, log_id.index, voters);
     writes.extend(archive::with_snapshot(store, meta, snapshot)?);
     writes.extend([Write::Purge(log_id), Write::Vote(Vote::new(term, voters[0]))]);
-    writes.extend([Write::Directory(directory), Write::Objector(None)]);
+    writes.extend([Write::Directory(directory), Write::Objectors(Objectors::new())]);
     store.write(writes).await?;
     Ok(Recovered { index: last.index, saved, was_set_aside: false })
 }

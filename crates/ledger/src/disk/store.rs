@@ -45,6 +45,16 @@ const ROOM_PAUSE: Duration = Duration::from_millis(250);
 pub type Raising = u64;
 /// The voters that this node promises nothing.
 pub type Fences = BTreeMap<SocketAddr, Raising>;
+/// The nodes that keep a recovery from beginning.
+pub type Objectors = BTreeMap<SocketAddr, Objection>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Objection {
+    /// The node has results that the recovery lacks.
+    LongerLog,
+    /// It may have some, but runs an earlier release, which cannot read the recovery.
+    Unread,
+}
 
 #[derive(Default)]
 pub struct Contents {
@@ -56,8 +66,8 @@ pub struct Contents {
     pub directory: Directory,
     pub vote: Option<Vote>,
     pub fences: Fences,
-    /// The node that [refuses](super::dissent) this log's recovery.
-    pub objector: Option<SocketAddr>,
+    /// The nodes that [hold up](crate::dissent) this log's recovery.
+    pub objectors: Objectors,
     /// The last recovery that this log has refused.
     pub refused: Option<Lineage>,
     pub purged: Option<LogId>,
@@ -78,7 +88,7 @@ pub enum Write {
     Origin(Origin),
     Directory(Directory),
     Vote(Vote),
-    Objector(Option<SocketAddr>),
+    Objectors(Objectors),
     Refused(Lineage),
     Fence(SocketAddr, Raising),
     /// Does nothing if the fence has been raised again since.
@@ -155,7 +165,7 @@ impl Contents {
             Write::Directory(directory) => self.directory = directory,
             Write::Address(address) => self.address = Some(address),
             Write::Origin(origin) => self.origin = Some(origin),
-            Write::Objector(objector) => self.objector = objector,
+            Write::Objectors(objectors) => self.objectors = objectors,
             Write::Refused(recovery) => self.refused = Some(recovery),
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
@@ -417,7 +427,12 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "vote" => contents.vote = Some(parse(value.value())?),
             "address" => contents.address = Some(parse(value.value())?),
             "origin" => contents.origin = Some(parse(value.value())?),
-            "objector" => contents.objector = parse(value.value())?,
+            // Format 20 kept only one. The rows come in order, so the next replaces it.
+            "objector" => {
+                let objector: Option<SocketAddr> = parse(value.value())?;
+                contents.objectors.extend(objector.zip(Some(Objection::LongerLog)));
+            }
+            "objectors" => contents.objectors = parse(value.value())?,
             "refused" => contents.refused = Some(parse(value.value())?),
             "committed" => contents.committed = parse(value.value())?,
             "purged" => contents.purged = Some(parse(value.value())?),
@@ -517,7 +532,7 @@ pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Address(address) => ("address", encode(&address)),
             Write::Origin(origin) => ("origin", encode(&origin)),
-            Write::Objector(objector) => ("objector", encode(&objector)),
+            Write::Objectors(objectors) => ("objectors", encode(&objectors)),
             Write::Refused(recovery) => ("refused", encode(&recovery)),
             Write::Committed(index) => ("committed", encode(&index)),
             Write::Vote(vote) => ("vote", encode(&vote)),

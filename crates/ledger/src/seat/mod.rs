@@ -12,6 +12,7 @@ mod succession;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -95,12 +96,12 @@ fn publish(context: &Context, store: &Store) {
     if let Some((as_of, committed)) = contents.memberships().nth(1).filter(|(at, _)| *at > remembered.as_of) {
         (remembered.voters, remembered.as_of) = (committed.voter_ids().collect(), as_of);
     }
-    let objector = contents.objector;
+    let objectors = contents.objectors.clone();
     drop(contents);
     context.dissent.guard(&context.directory, store, &remembered);
     context.learn(&remembered);
     if !context.has_read_folder.swap(true, Ordering::AcqRel) && !is_superseded(context, store) {
-        context.dissent.recall(objector);
+        context.dissent.recall(objectors);
     }
     *context.store.lock() = Some(store.clone());
 }
@@ -115,7 +116,11 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
                 biased;
                 () = context.stop.cancelled() => {}
                 () = store.closed() => {}
-                Err(error) = sit_unopposed(&context, &store) => tracing::error!(%error, "giving up the vote for now"),
+                ended = sit_unopposed(&context, &store) => match ended {
+                    // The file must be open to take further objections.
+                    Ok(()) => rest = Duration::ZERO,
+                    Err(error) => tracing::error!(%error, "giving up the vote for now"),
+                },
                 () = store.pulse.keep_watching() => {}
                 () = remember(&context, &store) => {}
                 () = keep_calling(&context, &store) => {}
@@ -181,10 +186,10 @@ fn is_superseded(context: &Context, store: &Store) -> bool {
 
 /// Keeps the directory on disk. Returns when the disk fails, or turns out to hold a superseded history.
 async fn remember(context: &Context, store: &Store) {
-    let mut directory = context.directory.subscribe();
+    let (mut directory, mut objections) = (context.directory.subscribe(), context.dissent.watch_objectors());
     while !is_superseded(context, store) {
         let current = directory.borrow_and_update().clone();
-        let (mut writes, objector) = (Vec::new(), context.dissent.objector());
+        let (mut writes, objectors) = (Vec::new(), objections.borrow_and_update().clone());
         let refused = context.dissent.refused();
         {
             let kept = store.contents();
@@ -192,8 +197,8 @@ async fn remember(context: &Context, store: &Store) {
             if kept.disk.is_none() {
                 writes.push(Write::Disk(context.disk));
             }
-            if kept.objector != objector {
-                writes.push(Write::Objector(objector));
+            if kept.objectors != objectors {
+                writes.push(Write::Objectors(objectors));
             }
             writes.extend(refused.filter(|_| refused > kept.refused).map(Write::Refused));
             let first = kept.directory.lineage.is_none() && current.lineage.is_some();
@@ -207,31 +212,33 @@ async fn remember(context: &Context, store: &Store) {
             return;
         }
         // A later commit is not announced as a change.
-        drop(timeout(context.config.beat(), directory.changed()).await);
+        tokio::select! {
+            _ = timeout(context.config.beat(), directory.changed()) => {}
+            _ = objections.changed() => {}
+        }
     }
 }
 
 /// While no leader answers a node with a log, it calls at its seeds, where a recovered node may be, and at one that it refuses.
 /// Its heartbeats would get there too late, if they first try the voters at addresses that they no longer have.
+/// Any node calls at its objectors, to learn when they have ceased to object.
 async fn keep_calling(context: &Context, store: &Store) {
     loop {
-        let mut doors = Vec::new();
+        let mut doors = BTreeSet::from_iter(context.dissent.objectors().into_keys());
         if !context.is_led() && store.contents().last_log_id().is_some() {
-            doors.clone_from(&context.seeds.lock());
+            doors.extend(context.seeds.lock().iter());
             doors.extend(context.dissent.refused_voters());
         }
-        knock(context, &doors).await;
+        knock(context, &Vec::from_iter(doors)).await;
     }
 }
 
+/// Waits until no node objects, and then sits until one does.
 async fn sit_unopposed(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     context.dissent.until_unopposed().await;
     tokio::select! {
         biased;
-        () = context.dissent.until_opposed() => {
-            store.write(vec![Write::Objector(context.dissent.objector())]).await?;
-            Err(io::Error::other("another node has a longer log"))
-        }
+        () = context.dissent.until_opposed() => store.write(vec![Write::Objectors(context.dissent.objectors())]).await,
         failed = sit(context, store) => failed,
     }
 }
@@ -255,7 +262,6 @@ async fn sit(context: &Arc<Context>, store: &Store) -> io::Result<()> {
     let mut pause = FIRST_PAUSE;
     let floor = loop {
         match survey.fenced_floor(context, store).await? {
-            Some(_) if context.is_recovery_unread() => {}
             Some(floor) => break floor,
             None => survey.copy_tails(context, store).await?,
         }

@@ -44,7 +44,7 @@ pub async fn erase_log(context: &Context, store: &Store) -> io::Result<()> {
     let directory = context.directory.borrow().clone();
     let kept = {
         let contents = store.contents();
-        let mut kept = vec![Write::Directory(directory), Write::Objector(contents.objector)];
+        let mut kept = vec![Write::Directory(directory), Write::Objectors(contents.objectors.clone())];
         kept.extend(contents.disk.map(Write::Disk));
         kept.extend(contents.vote.map(Write::Vote));
         kept.extend(contents.fences.iter().map(|(&voter, &raising)| Write::Fence(voter, raising)));

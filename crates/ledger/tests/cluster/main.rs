@@ -5,6 +5,7 @@ mod disks;
 mod fences;
 mod harness;
 mod losses;
+mod objections;
 mod rivals;
 mod service;
 mod small;
