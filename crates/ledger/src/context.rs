@@ -47,7 +47,7 @@ impl Warning {
 struct Greeting {
     from: SocketAddr,
     directory: Directory,
-    /// The recovery that the sender refuses.
+    /// The recovery that the sender refuses, or else its own, if an objection has stopped that.
     refused: Option<Lineage>,
     /// In an answer: the sender has a leader, and has not followed the caller into its recovery.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -166,7 +166,8 @@ impl Context {
 
     fn greeting(&self) -> Greeting {
         let directory = self.directory.borrow().clone();
-        Greeting { from: self.address, directory, refused: self.dissent.refused(), works_on: false }
+        let refused = self.dissent.refused().or_else(|| self.dissent.stopped_here());
+        Greeting { from: self.address, directory, refused, works_on: false }
     }
 
     /// Whether a leader has lately answered this node's heartbeat.
@@ -176,11 +177,13 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
+        self.dissent.note_stop(&theirs.directory, theirs.refused);
         let contested = self.dissent.note_contest(&theirs.directory, theirs.refused);
-        if theirs.works_on || contested.is_some_and(|recovery| self.has_only_heard_of(recovery)) {
+        if theirs.works_on || contested.is_some_and(|recovery| self.is_free_to_leave(recovery)) {
             self.turn_back_to(&theirs.directory);
         } else if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
             && !self.leaves_it_to_the_voters(&theirs.directory)
+            && !self.stays_out_of_a_stopped_recovery(&theirs.directory)
             && !self.dissent.is_contested(&theirs.directory, self.config.failure_timeout)
         {
             self.learn(&theirs.directory);
@@ -200,11 +203,18 @@ impl Context {
             && ours.lineage.zip(theirs.lineage).is_some_and(is_in_doubt)
     }
 
-    /// Whether this node is in a recovery by hearsay alone: it started without a log, and has none.
-    /// The cluster that refuses that recovery may need this node before it can have a leader.
-    fn has_only_heard_of(&self, recovery: Lineage) -> bool {
+    /// A node of a history that has had a leader may be needed there. One of a rival recovery gives way, and so waits too.
+    fn stays_out_of_a_stopped_recovery(&self, theirs: &Directory) -> bool {
+        let is_stopped = self.dissent.is_stopped(theirs.lineage, self.config.failure_timeout);
+        let ours = self.directory.borrow();
+        is_stopped && theirs.is_unused() && ours.lineage.is_some() && !ours.is_unused()
+    }
+
+    /// Whether this node is in a recovery that cannot have relied on it. It has no log, and either started without one or knows
+    /// that the recovery is stopped. The cluster that refuses that recovery may need this node before it can have a leader.
+    fn is_free_to_leave(&self, recovery: Lineage) -> bool {
         let store = self.store.lock().clone();
-        self.end_at_start.is_none()
+        (self.end_at_start.is_none() || self.dissent.is_stopped(Some(recovery), self.config.failure_timeout))
             && store.is_some_and(|store| store.contents().last_log_id().is_none())
             && self.directory.borrow().lineage == Some(recovery)
     }
@@ -270,7 +280,9 @@ impl Context {
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         let answer = self.meet(&theirs).then_some(answer).flatten();
-        self.dissent.note_read(to);
+        let would_give_way =
+            theirs.refused.is_none() && theirs.directory.gives_way_to(&self.directory.borrow());
+        self.dissent.note_read(to, would_give_way && theirs.from == to);
         if theirs.from != to && (!to_a_seed || self.could_count_as_a_vote(to, service)) {
             if self.stranger.is_due() {
                 tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");

@@ -29,6 +29,8 @@ pub struct Dissent {
     refused: Mutex<Option<Directory>>,
     /// The recovery that a node of a used history was last heard to refuse, and when.
     contested: Mutex<Option<(Lineage, Instant)>>,
+    /// The recovery whose own node was last heard to be stopped by an objection, and when.
+    stopped: Mutex<Option<(Lineage, Instant)>>,
     /// The nodes that hold up this one's.
     objectors: watch::Sender<Objectors>,
 }
@@ -130,6 +132,28 @@ impl Dissent {
         recovery.is_unused() && self.contested.lock().is_some_and(is_fresh)
     }
 
+    /// This node's own recovery, if a longer log has stopped it before it could hand its log to any other node.
+    pub fn stopped_here(&self) -> Option<Lineage> {
+        self.objector(Objection::LongerLog)?;
+        let store = self.store.lock().clone()?;
+        let contents = store.contents();
+        let last = contents.last_log_id()?;
+        contents.directory.lineage.filter(|recovery| last.index == recovery.first_index())
+    }
+
+    /// Takes note if another node has named its own recovery as `refused`, which says that it is [stopped](Self::stopped_here).
+    pub fn note_stop(&self, theirs: &Directory, refused: Option<Lineage>) {
+        if let Some(recovery) = refused.filter(|_| refused == theirs.lineage) {
+            *self.stopped.lock() = Some((recovery, Instant::now()));
+        }
+    }
+
+    /// Whether a recovery's own node has said `within` this time that it is stopped. After an objection ends, that node
+    /// listens for a failure timeout. So for that long the recovery is known to have taken no work.
+    pub fn is_stopped(&self, recovery: Option<Lineage>, within: Duration) -> bool {
+        self.stopped.lock().is_some_and(|(stopped, at)| Some(stopped) == recovery && at.elapsed() < within)
+    }
+
     /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
     pub fn hear(
         &self,
@@ -167,9 +191,11 @@ impl Dissent {
     }
 
     /// Notes that a node has answered, and so has compared its log with this one's recovery. [Hear](Self::hear) it first.
-    pub fn note_read(&self, node: SocketAddr) {
+    /// One that `would_give_way` may not have joined yet, since none leaves its history for a recovery that is stopped.
+    pub fn note_read(&self, node: SocketAddr, would_give_way: bool) {
         self.objectors.send_if_modified(|objectors| {
-            objectors.get(&node) == Some(&Objection::Unread) && objectors.remove(&node).is_some()
+            (would_give_way || objectors.get(&node) == Some(&Objection::Unread))
+                && objectors.remove(&node).is_some()
         });
     }
 }

@@ -85,3 +85,21 @@ fn a_second_longer_log_is_still_awaited_when_the_first_is_lost() {
     cluster.assert_unavailable(TIMEOUT * 4);
     eventually("it says why", || (outage(&cluster, 0) == Error::LongerLog(cluster.address(2))).then_some(()));
 }
+
+#[test]
+fn a_lagging_voter_that_followed_a_recovery_before_its_refusal_turns_back() {
+    let (mut cluster, fit) = with_one_behind();
+    cluster.wipe(1);
+    cluster.recover(&[0, 1, 3]);
+    [0, 1, 3].into_iter().for_each(|node| cluster.start(node));
+    cluster.settle();
+    cluster.kill(&[3]);
+    cluster.save(fit, 0..1);
+    cluster.kill(&[0, 1]);
+    cluster.recover(&[2, 0, 1]);
+    [2, 3].into_iter().for_each(|node| cluster.start(node));
+    eventually("it gives way", || cluster.dir(3).join("ledger.superseded").exists().then_some(()));
+    [0, 1].into_iter().for_each(|node| cluster.start(node));
+    cluster.assert_saved(fit, 1);
+    eventually("it is back", || cluster.on(3, async |ledger| ledger.fits(&operator(), 1).await).ok());
+}
