@@ -71,10 +71,21 @@ impl Dissent {
         self.objectors.send_modify(|objectors| objectors.extend(remembered));
     }
 
-    /// Why no leader answers, if this is why.
-    pub fn outage(&self, me: SocketAddr) -> Option<Error> {
-        let unread = self.objector(Objection::Unread).map(|node| Error::Refused { node, why: UNREAD.into() });
-        self.objector(Objection::LongerLog).or(self.refused().map(|_| me)).map(Error::LongerLog).or(unread)
+    /// Why no leader answers this node, of the lineage `ours`, which would `otherwise` give that reason.
+    pub fn outage(&self, me: SocketAddr, ours: Option<Lineage>, otherwise: Error) -> Error {
+        if let Some(node) = self.objector(Objection::LongerLog) {
+            return Error::LongerLog(node);
+        }
+        if let Some(node) = self.objector(Objection::Unread) {
+            return Error::Refused { node, why: UNREAD.into() };
+        }
+        match &*self.refused.lock() {
+            Some(recovery) if can_be_stopped(recovery, ours) => {
+                Error::LogKept { node: me, outage: otherwise.to_string() }
+            }
+            Some(_) => Error::LongerLog(me),
+            None => otherwise,
+        }
     }
 
     /// For a node that has taken up another history.
@@ -112,7 +123,12 @@ impl Dissent {
         }
         let before = self.refused.lock().replace(theirs.clone());
         if before.and_then(|recovery| recovery.lineage) != theirs.lineage {
-            tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(me));
+            let outage = "a recovery is refused".into();
+            let advice = match can_be_stopped(theirs, ours.lineage) {
+                true => Error::LogKept { node: me, outage },
+                false => Error::LongerLog(me),
+            };
+            tracing::error!(recovered_by = ?theirs.voters, "{advice}");
         }
         true
     }
@@ -205,11 +221,15 @@ fn has_worked_since(survivor: Option<Lineage>, recovery: Option<Lineage>) -> boo
     survivor.zip(recovery).is_some_and(|(old, new)| new.recoveries() > old.recoveries() + 1)
 }
 
+/// Whether no work has gone on under this recovery, or any other since the `survivor`'s history.
+fn can_be_stopped(recovery: &Directory, survivor: Option<Lineage>) -> bool {
+    recovery.is_unused() && !has_worked_since(survivor, recovery.lineage)
+}
+
 /// Until the recovery has had a leader, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
 /// After that, only one that is known to be committed is.
 fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
-    let is_unused = theirs.is_unused() && !has_worked_since(ours.lineage, theirs.lineage);
-    let known = if is_unused { u64::MAX } else { ours.witnessed };
+    let known = if can_be_stopped(theirs, ours.lineage) { u64::MAX } else { ours.witnessed };
     let acknowledges =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
     let logged = contents.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);

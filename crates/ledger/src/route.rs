@@ -190,9 +190,11 @@ impl Router {
 
     /// Why no leader answers, as far as this node knows.
     pub fn outage(&self) -> Error {
-        if let Some(dissent) = self.context.dissent.outage(self.context.address) {
-            return dissent;
-        }
+        let lineage = self.context.directory.borrow().lineage;
+        self.context.dissent.outage(self.context.address, lineage, self.outage_of_own_cluster())
+    }
+
+    fn outage_of_own_cluster(&self) -> Error {
         if let Some(refusal) = self.context.recent_refusal() {
             return refusal;
         }

@@ -149,7 +149,8 @@ pub enum Error {
     /// As [`Self::Unavailable`], until an operator acts: this survivor refuses a forced recovery.
     #[error(
         "the node at {0} has saved results that `cholla recover` did not keep; stop that node and recover from its \
-         folder, or move the folder away to give them up (see docs/operations.md)"
+         folder, or move the folder away to give them up; but if that node takes work again, keep it, and move the \
+         recovered folder away (see docs/operations.md)"
     )]
     LongerLog(SocketAddr),
     /// A deletion that was refused has come again under its key.
@@ -230,6 +231,17 @@ pub enum Error {
         .0.code()
     )]
     WasRefused(Refusal),
+    /// As [`Self::Unavailable`], on a node that refuses a recovery which has taken no work. Its own cluster may yet return.
+    #[error(
+        "{outage}; the node at {node} has saved results that `cholla recover` did not keep, so keep its folder, and \
+         recover from that if the other voters are gone for good"
+    )]
+    LogKept {
+        /// This node.
+        node: SocketAddr,
+        /// Why its own cluster has no leader.
+        outage: String,
+    },
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -294,7 +306,7 @@ impl Error {
     /// The public error code.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
+            Self::Unavailable | Self::VotersAwaited(_) | Self::LogKept { .. } => "unavailable",
             Self::Unfounded | Self::NoBackup(_) | Self::DisksFull => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
@@ -324,6 +336,7 @@ impl Error {
                 | Self::Unfounded
                 | Self::FirstVotersAwaited(_)
                 | Self::LongerLog(_)
+                | Self::LogKept { .. }
                 | Self::TooFewLogs
                 | Self::Refused { .. }
         )

@@ -326,12 +326,12 @@ fn a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other() {
     cluster.recover(&[0, 3]);
     cluster.start(0);
     cluster.start(1);
-    let refusal = Err(Error::LongerLog(cluster.address(1)));
-    for node in 0..2 {
-        eventually("it says why", || {
-            (cluster.on(node, async |l| l.fits(&operator(), 1).await) == refusal).then_some(())
-        });
-    }
+    let (said, longer) =
+        (|node| cluster.on(node, async |l| l.fits(&operator(), 1).await), cluster.address(1));
+    eventually("it says why", || (said(0) == Err(Error::LongerLog(longer))).then_some(()));
+    eventually("so does the other", || {
+        matches!(said(1), Err(Error::LogKept { node, .. }) if node == longer).then_some(())
+    });
     cluster.kill(&[1]);
     cluster.start(3);
     cluster.assert_unavailable(TIMEOUT * 2);
