@@ -95,6 +95,11 @@ pub fn examine(dir: &Path) -> io::Result<Holding> {
     offline(dir, async |store| Ok(holding(dir, store)))
 }
 
+/// The address at which a folder that no node is using last was a member, if it remembers. Blocks.
+pub fn last_address(dir: &Path) -> io::Result<Option<SocketAddr>> {
+    offline(dir, async |store| Ok(store.contents().address))
+}
+
 /// Datasets show that the folder has had a ledger.
 fn without_a_ledger(dir: &Path) -> Holding {
     let mut entries = std::fs::read_dir(dir.join(DATASETS_FOLDER)).into_iter().flatten().flatten();

@@ -46,7 +46,7 @@ impl Claim {
         let path = self.dir.join(PORTS_FILE);
         let folders = (had..ports.nodes()).map(|node| data_folder(&self.dir, node));
         let folders = folders.map(|folder| (folder.clone(), is_empty(&folder))).collect();
-        let former = (had > 0).then(|| fs::read(&path)).transpose();
+        let former = path.exists().then(|| fs::read(&path)).transpose();
         let former = former.map_err(cannot(format!("read {}", path.display())))?;
         write_private(&path, &serde_json::to_vec(ports).map_err(invalid)?)?;
         self.added = Some(Added { former, folders });

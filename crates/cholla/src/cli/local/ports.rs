@@ -30,6 +30,18 @@ pub struct Ports {
 }
 
 impl Ports {
+    /// The ports of a cluster whose nodes had these `addresses`, up to the first block of which none is known.
+    pub fn recalled(addresses: &[Option<SocketAddr>]) -> Self {
+        let block_of = |(place, address): (u16, &Option<SocketAddr>)| {
+            let block = address.as_ref()?.port().checked_sub(1 + place + BLOCK / 2)?;
+            (block >= LOWEST && block.is_multiple_of(BLOCK)).then_some(block)
+        };
+        let blocks = addresses.chunks(NODES_A_BLOCK).map_while(|nodes| (0..).zip(nodes).find_map(block_of));
+        let blocks = Vec::from_iter(blocks);
+        let nodes = addresses.len().min(blocks.len() * NODES_A_BLOCK);
+        Self { nodes, seeds: nodes.min(SEEDS), blocks, claims: Vec::new() }
+    }
+
     /// Claims the blocks that this cluster already had, and more until there is room for `nodes`.
     pub fn claim(mut self, nodes: usize) -> Result<Self, Error> {
         for &block in &self.blocks {

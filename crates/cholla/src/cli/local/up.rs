@@ -11,13 +11,14 @@ use node::make_private;
 use serde_json::json;
 
 use super::claim::{Claim, PORTS_FILE};
-use super::{Cluster, Home, Ports, Resources, withhold, write_private};
+use super::{Cluster, Home, Ports, Resources, data_folder, withhold, write_private};
 use crate::cli::output::{Failure, Output, count, note};
 use crate::cli::session::Interrupts;
 use crate::cli::{cannot, invalid};
 
 /// How long nodes get to stop before they are killed, which loses nothing that was acknowledged.
 const GRACE: Duration = Duration::from_secs(5);
+const MOST_NODES: u16 = 2000;
 const WATCH: Duration = Duration::from_millis(50);
 const LONGEST_MOVE: Duration = Duration::from_secs(30);
 const WRITING_BY_OTHERS: u32 = 0o022;
@@ -27,7 +28,7 @@ const STICKY: u32 = 0o1000;
 #[derive(clap::Args)]
 pub struct Options {
     /// How many node processes; three or more survive the loss of any one
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=2000))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_NODES)))]
     nodes: u16,
 
     /// Where the cluster keeps everything; the same folder brings the same cluster back
@@ -158,7 +159,7 @@ fn claim_ports(dir: &Path, nodes: usize) -> Result<(Claim, Ports), Error> {
     let mut claim = Claim::lock(dir)?;
     let path = dir.join(PORTS_FILE);
     let former = match fs::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Ports::default()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => recall_ports(dir),
         read => read.and_then(|json| Ok(serde_json::from_slice(&json)?)),
     };
     let former = former.map_err(cannot(format!("read {}", path.display())))?;
@@ -177,4 +178,20 @@ fn claim_ports(dir: &Path, nodes: usize) -> Result<(Claim, Ports), Error> {
     }
     claim.record(&ports, had)?;
     Ok((claim, ports))
+}
+
+/// For a folder that has no file of ports: those that its nodes' ledgers remember, if any.
+fn recall_ports(dir: &Path) -> io::Result<Ports> {
+    let has_ledger = |node: &usize| data_folder(dir, *node).join(ledger::LEDGER_FILE).exists();
+    let had = (0..MOST_NODES.into()).rfind(has_ledger).map_or(0, |last| last + 1);
+    // A cluster of one works at any address, and may be a copy that is to run beside its original.
+    if had == 1 && matches!(ledger::examine(&data_folder(dir, 0)), Ok(ledger::Holding::SoleVoter)) {
+        return Ok(Ports::default());
+    }
+    let address = |node| match ledger::last_address(&data_folder(dir, node)) {
+        Err(error) if error.kind() == io::ErrorKind::ResourceBusy => Err(error),
+        // The node deals with a damaged ledger when it starts.
+        read => Ok(read.ok().flatten()),
+    };
+    Ok(Ports::recalled(&(0..had).map(address).collect::<io::Result<Vec<_>>>()?))
 }
