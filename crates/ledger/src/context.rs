@@ -52,6 +52,9 @@ struct Greeting {
     /// In an answer: the sender has a leader, and has not followed the caller into its recovery.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     works_on: bool,
+    /// In an answer to a new recovery: the sender has not been able to open its file, which may have a longer log.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    cannot_compare: bool,
 }
 
 /// A node that has offered its log to the gate.
@@ -167,7 +170,7 @@ impl Context {
     fn greeting(&self) -> Greeting {
         let directory = self.directory.borrow().clone();
         let refused = self.dissent.refused().or_else(|| self.dissent.stopped_here());
-        Greeting { from: self.address, directory, refused, works_on: false }
+        Greeting { from: self.address, directory, refused, works_on: false, cannot_compare: false }
     }
 
     /// Whether a leader has lately answered this node's heartbeat.
@@ -190,6 +193,17 @@ impl Context {
         }
         self.dissent.hear(&self.directory, theirs.from, theirs.directory.lineage, theirs.refused);
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
+    }
+
+    /// A node that has no more than our recovery may not have joined it yet, since it stays out of one that is stopped.
+    fn note_answer(&self, dialled: SocketAddr, theirs: &Greeting) {
+        if self.dissent.objectors().is_empty() || theirs.cannot_compare {
+            return;
+        }
+        let ours = self.directory.borrow().clone();
+        let has_no_more = theirs.directory.lineage == ours.lineage
+            || (theirs.refused.is_none() && theirs.directory.gives_way_to(&ours));
+        self.dissent.note_read(dialled, has_no_more && theirs.from == dialled);
     }
 
     /// A node without a vote does not leave a living leader for a recovery that the leader may yet stop, or for a rival.
@@ -280,9 +294,7 @@ impl Context {
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         let answer = self.meet(&theirs).then_some(answer).flatten();
-        let would_give_way =
-            theirs.refused.is_none() && theirs.directory.gives_way_to(&self.directory.borrow());
-        self.dissent.note_read(to, would_give_way && theirs.from == to);
+        self.note_answer(to, &theirs);
         if theirs.from != to && (!to_a_seed || self.could_count_as_a_vote(to, service)) {
             if self.stranger.is_due() {
                 tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");
@@ -351,6 +363,8 @@ impl Context {
                 // An empty reply would say that this node, which is stopping, cannot read the call.
                 let Some(context) = context else { return encode(&()) };
                 let Ok((theirs, question)) = decode::<(Greeting, Q)>(&request) else { return Bytes::new() };
+                let cannot_compare =
+                    theirs.directory.is_a_new_recovery() && !context.has_read_folder.load(Ordering::Acquire);
                 let is_welcome = context.meet(&theirs);
                 if !is_welcome && theirs.refused.is_none() && context.would_replace(&theirs.directory) {
                     let (context, caller) = (context.clone(), theirs.from);
@@ -360,7 +374,7 @@ impl Context {
                 }
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
-                let mut ours = context.greeting();
+                let mut ours = Greeting { cannot_compare, ..context.greeting() };
                 ours.works_on = ours.directory.gives_way_to(&theirs.directory) && context.is_led();
                 let unchanged = lineage.is_none() || lineage == ours.directory.lineage;
                 encode(&(ours, answer.filter(|_| unchanged)))

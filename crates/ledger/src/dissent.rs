@@ -170,7 +170,7 @@ impl Dissent {
         self.stopped.lock().is_some_and(|(stopped, at)| Some(stopped) == recovery && at.elapsed() < within)
     }
 
-    /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
+    /// Takes in what the node at `from` refuses. Its objection stands until [its answer](Self::note_read) withdraws it.
     pub fn hear(
         &self,
         directory: &watch::Sender<Directory>,
@@ -183,11 +183,9 @@ impl Dissent {
         // Until a recovery has had a leader, only the node that it was made on has a log, and only that one can be elected.
         let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
         let can_stop = ours.is_unused() && !has_worked_since(theirs, ours.lineage) && has_log();
-        let objects = refused.is_some() && refused == ours.lineage;
+        let objects = refused.is_some() && refused == ours.lineage && refused != theirs;
         self.objectors.send_if_modified(|objectors| match objectors.get(&from) {
             _ if !ours.is_unused() => !std::mem::take(objectors).is_empty(),
-            _ if theirs == ours.lineage => objectors.remove(&from).is_some(),
-            Some(Objection::LongerLog) if theirs.is_none() => objectors.remove(&from).is_some(),
             None | Some(Objection::Unread) if objects && can_stop => {
                 tracing::error!("{}", Error::LongerLog(from));
                 objectors.insert(from, Objection::LongerLog);
@@ -207,10 +205,10 @@ impl Dissent {
     }
 
     /// Notes that a node has answered, and so has compared its log with this one's recovery. [Hear](Self::hear) it first.
-    /// One that `would_give_way` may not have joined yet, since none leaves its history for a recovery that is stopped.
-    pub fn note_read(&self, node: SocketAddr, would_give_way: bool) {
+    /// It withdraws any objection if it `has_no_more`.
+    pub fn note_read(&self, node: SocketAddr, has_no_more: bool) {
         self.objectors.send_if_modified(|objectors| {
-            (would_give_way || objectors.get(&node) == Some(&Objection::Unread))
+            (has_no_more || objectors.get(&node) == Some(&Objection::Unread))
                 && objectors.remove(&node).is_some()
         });
     }

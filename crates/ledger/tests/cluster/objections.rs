@@ -87,6 +87,24 @@ fn a_second_longer_log_is_still_awaited_when_the_first_is_lost() {
 }
 
 #[test]
+fn an_objector_that_restarts_and_cannot_open_its_file_is_still_awaited() {
+    let (mut cluster, _) = with_one_behind();
+    cluster.recover(&[0, 3]);
+    [0, 1].into_iter().for_each(|node| cluster.start(node));
+    eventually("it objects", || (outage(&cluster, 0) == Error::LongerLog(cluster.address(1))).then_some(()));
+    cluster.kill(&[1]);
+    // A folder in the file's place stands for a disk that fails.
+    std::fs::remove_file(cluster.store(1)).unwrap();
+    std::fs::create_dir(cluster.store(1)).unwrap();
+    [1, 3].into_iter().for_each(|node| cluster.start(node));
+    cluster.assert_unavailable(TIMEOUT * 4);
+    cluster.kill(&[1]);
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.settle();
+}
+
+#[test]
 fn a_lagging_voter_that_followed_a_recovery_before_its_refusal_turns_back() {
     let (mut cluster, fit) = with_one_behind();
     cluster.wipe(1);
