@@ -6,17 +6,15 @@ The empty voter takes the refused recovery for the cluster's. If all were stoppe
 
 import time
 
+from _refused_recovery import await_advice, recover_node_4, recover_without_node_4
 from _storage_nodes import Nodes, patiently
 from cluster import wait_until
-from samples import POINT, sites
+from samples import POINT
 from verdict import verdict
 
 VOTERS = (0, 1, 2)
 
 with Nodes(5, seeds=5) as nodes:
-
-    def readiness(node, seconds=0):
-        return patiently(lambda: nodes.request("GET", "/v1/ready", node=node), seconds)
 
     def trouble(wiped):
         def turns():
@@ -30,21 +28,10 @@ with Nodes(5, seeds=5) as nodes:
         time.sleep(5)
         return "the wiped voter keeps changing sides" if turns() > before else None
 
-    nodes.give(nodes.init(0, 1, 4))
-    nodes.restart(0, 1, 4)
-    fit = nodes.new_fit(nodes.upload(sites(30)))
-    time.sleep(2)
-    nodes.kill(0)
-    assert patiently(lambda: nodes.evaluate(fit, POINT, 1), 30)["state"] == "saved"
-    time.sleep(2)
-    nodes.kill(1, 4)
-    nodes.wipe(1)
-    nodes.recover(*VOTERS)
-    nodes.restart(*VOTERS)
+    fit = recover_without_node_4(nodes)
     assert nodes.evaluate(fit, POINT)["state"] == "saved"
-    assert nodes.recover(4, 0, 1).returncode == 0
-    nodes.start(4)
-    wait_until(lambda: "recover from its folder" in str(readiness(4)), "the refusal")
+    recover_node_4(nodes)
+    await_advice(nodes)
 
     nodes.kill(*VOTERS)
     nodes.wipe(2)
