@@ -19,6 +19,9 @@ A survivor that was merely started beside that worker lost its log in the same w
 | Let the recovered node outbid whatever it hears of | The same, and it does nothing about a worker that returns late |
 | **Order by the time of the command** | Chosen. Clocks now decide between two recoveries that know nothing of each other, while every log of one of them is down |
 
+A wrong clock was tried later: a lost recovery that was made an hour ahead outranks the next. That one then waits, and works once it is repeated (`lost-data/a_recovery_that_a_wrong_clock_outranks_can_be_repeated`).
+No rule can spare the repetition. The disks are the same as if the clocks were right and the other recovery really had been made last, and then it must win.
+
 **Tests.** `lost-data/a_worker_of_a_lost_recovery_takes_the_last_log_away`, `hangs/a_late_survivors_advice_takes_the_workers_from_a_recovered_cluster`, the ledger's `tests/cluster/rivals.rs`, and `directory/tests.rs`. That tries five recoveries in a row from every log of every earlier history, and demands that just the logs with a missing result object.
 
 Cost: two fields in the lineage and a value in the file, in format 20. An earlier release can neither join such a recovery nor object to it. So work does not begin while such a node is up, and the refusal says to upgrade it.

@@ -11,7 +11,7 @@ If all the voters had been stopped, the cluster stayed down in both. No result w
 - No node joins that recovery while it has had no leader. This lapses after the failure timeout, so that moving the objector's folder away still lets the recovery go on.
 - A node that has joined it turns back, if it started without a log and has none. It is then as if it had heard the two in the other order, and must pass the gate as any empty disk.
 
-A node that started with a log, and gave it up for the recovery, still turns back only to a living leader. Otherwise it could help to revive the old history beside a recovery that has worked since it last heard.
+A node that started with a log, and gave it up for the recovery, still turns back only to a living leader. Otherwise it could help to revive the old history beside a recovery that has worked since it last heard. [A later fix](bug-lagging-voter-follows-a-refused-recovery.md) made one exception.
 
 **Test.** `lost-data/a_wiped_voter_follows_a_refused_recovery`.
 

@@ -105,6 +105,10 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A worker of a lost recovery took the last log away](bug-rival-recoveries.md)
 - [What the fixes for rival recoveries and new folders left](bug-left-by-recoveries.md)
 - [A wiped voter followed a refused recovery](bug-wiped-voter-follows-a-refused-recovery.md)
+- [A lagging voter followed a refused recovery](bug-lagging-voter-follows-a-refused-recovery.md)
+- [A recovery forgot a longer log that it had heard of](bug-objection-forgotten.md)
+- [Sound voters advised moving their own folders away](bug-advice-to-give-up-sound-logs.md)
+- [`cholla up` never formed without its `ports.json`](bug-lost-file-of-ports.md)
 - [A recovery from a deposed leader erased last copies](bug-deposed-leaders-dates.md)
 - [A ledger that had to be made on a full disk](bug-new-ledger-on-a-full-disk.md)
 - [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)

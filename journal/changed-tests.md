@@ -375,3 +375,7 @@ The test of 6e350694 fails once `check_room` empties nothing. For that, its four
 
 The set-up of `test_a_key_that_has_expired_does_not_give_away_its_first_token` failed again, with 4 of 106,000 requests not accepted after their one repeat. We suppose that these had taken effect, and that their keys had expired by then.
 It now makes up for each `unavailable` under a new key, and fails on any other answer. So it is looser about shed requests, and **why they are shed is not traced.** It first failed once most keyed POSTs read the ledger before they write.
+
+`a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other` demanded one message of both nodes. The survivor must now give [its new one](bug-advice-to-give-up-sound-logs.md), which names the same node.
+
+`a_late_survivors_advice_*`, `a_lagging_voter_follows_*` and `a_wiped_voter_follows_*` take their scene from `tests/bugs/lib/_refused_recovery.py`. Their steps, waits and verdicts are the same.
