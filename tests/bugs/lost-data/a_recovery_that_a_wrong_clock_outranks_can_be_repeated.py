@@ -1,4 +1,4 @@
-"""A recovery is made on a machine whose clock is an hour ahead, works, and is lost. A node that remembers it outranks the
+"""A recovery is made under a clock that is an hour ahead, works, and is lost. A node that remembers it outranks the
 next recovery. That must deny nothing, and one more `cholla recover` must bring the result back (docs/operations.md).
 """
 
@@ -37,4 +37,4 @@ with Nodes(4, seeds=4) as nodes:
     assert nodes.recover(0, 3).returncode == 0
     nodes.start(0)
     seen.append(nodes.state(fit, 0, 60))
-verdict("not_found" in seen or seen[1] != "saved", f"after each recovery the result is {seen}; right is saved in the end")
+verdict("not_found" in seen or seen[1] != "saved", f"the two recoveries give {seen}; right is saved in the end")

@@ -1,4 +1,4 @@
-"""A working cluster refuses a recovery, and then loses its leader for a while. A sound voter must say what it waits for.
+"""A working cluster refuses a recovery, and then loses its leader. A sound voter must say what it waits for.
 
 It says to move its own folder away instead, which would give up saved results (P55).
 """
