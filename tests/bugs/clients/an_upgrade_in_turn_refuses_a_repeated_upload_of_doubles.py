@@ -21,5 +21,5 @@ def is_the_same(release):
 
 
 assert not is_the_same("3b9f3e80"), "these numbers do not tell two spellings apart"
-changed = [release for release in ("555d46dc", "7ef64d60", "1503f7b6") if not is_the_same(release)]
+changed = [release for release in ("555d46dc", "7ef64d60", "1503f7b6", "f8a83122") if not is_the_same(release)]
 verdict(bool(changed), f"the releases whose uploads have another identity now: {changed}")

@@ -32,7 +32,7 @@ def error_of_a_prediction(release, with_an_upgraded_node=False):
         return json.loads(done.stdout).get("error")
 
 
-assert not any(error_of_a_prediction(release) for release in ("555d46dc", "7ef64d60", "1503f7b6"))
+assert not any(error_of_a_prediction(release) for release in ("555d46dc", "7ef64d60", "1503f7b6", "f8a83122"))
 if error := error_of_a_prediction("3b9f3e80", with_an_upgraded_node=True):
     verdict(True, f"it did not go on to the upgraded node: {str(error)[:150]}")
 error = error_of_a_prediction("3b9f3e80")

@@ -16,6 +16,6 @@ def complaint(release, command):
         return done.stderr if done.returncode else ""
 
 
-assert not any(complaint(release, "status") for release in ("555d46dc", "7ef64d60", "1503f7b6"))
+assert not any(complaint(release, "status") for release in ("555d46dc", "7ef64d60", "1503f7b6", "f8a83122"))
 said = [complaint("ff42fc08", command) for command in ("backup", "status")]
 verdict(not all("that release's program" in it and "not Cholla's" not in it for it in said), f"they say {said}")
