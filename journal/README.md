@@ -111,6 +111,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [verdicts-7ef64d60](verdicts-7ef64d60.md) | a record of requests under faults, held against each promise |
 | [verdicts-1503f7b6](verdicts-1503f7b6.md) | the same, with most of the promises that it had not tried |
 | [open-leads](open-leads.md) | what may be wrong, and has no case yet |
+| [known-bugs-of-555d46dc](known-bugs-of-555d46dc.md) | what became of each of the 96 bugs and doubts that were known then |
 | [narrowed-promises](narrowed-promises.md) | which narrowed promises were restored, and why the others were not |
 | [cost-since-555d46dc](cost-since-555d46dc.md) | what the fixes since then cost the main job |
 | [audit-of-740725f4](audit-of-740725f4.md), [verdicts](verdicts.md) | four runs under faults, and a verdict on each promise |
@@ -129,6 +130,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [quick-start](quick-start.md) | a fit's start on its gang, a last step that vouches for itself, and lanes |
 | [whole-fits](whole-fits.md) | fewer and cheaper evaluations in a fit, and where its time still goes |
 | [hypothesis-tests](hypothesis-tests.md) | null distributions at isotropy, on edges and without a field, with their measured sizes |
+| [calibration](calibration.md) | how often tests, intervals and screenings err on data drawn from their own model |
 | [fits-checked](fits-checked.md) | fresh fits against dense ones, and the measured sizes of tests and intervals in small surveys |
 | [optimizer](optimizer.md) | the former search, without gradients |
 | [mean-model](mean-model.md), [kriging](kriging.md) | covariates and prediction under the same check |

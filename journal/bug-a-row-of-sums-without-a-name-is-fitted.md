@@ -6,6 +6,6 @@
 
 **Cause.** Totals are told only by a word in their row, and only in text and workbooks.
 
-**Fix.** None has been tried yet. The first pass could compare each column's last number with the sum of those above.
+**Fix.** Such rows are now [found by their arithmetic](bug-totals-by-arithmetic.md).
 
 **Test.** `tests/bugs/clients/a_row_of_sums_without_a_name_is_fitted.py`.

@@ -1,6 +1,7 @@
 # The bugs found since 04f2766, and what their fixes cost
 
 Each bug has a short file of its own, [listed below](#every-bug). Those that are still open, wholly or in part, are under [known issues](../README.md#known-issues).
+A file tells of its bug as it stood then, so an older one may call a case open that has since been mended. [`open.txt`](../tests/bugs/open.txt) has the cases that fail today.
 *The audit of 04f2766* is the search of that commit by testers and reviewers who had written none of it.
 
 ## What the fixes cost
@@ -127,7 +128,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 - [A stranger on a dead node's port became an operator](bug-borrowed-proof.md)
 - [A revoked token went on acting](bug-revoked-token.md)
-- [A restore revives a token that was revoked after the backup (open)](bug-token-revived-by-a-restore.md)
+- [A restore revives a token that was revoked after the backup](bug-token-revived-by-a-restore.md)
 - [Clients given `https://` sent their token in the clear](bug-token-in-the-clear.md)
 - [An operator's key gave an analyst a token, and a dismissal had no key](bug-keys-of-operators.md)
 - [One idempotency key cancelled two fits](bug-keys-of-cancellations.md)
@@ -327,6 +328,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pause was charged to the quota of seconds](bug-pause-charged.md)
 - [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
+
+### Later bugs, of any subject
+
 - [A decimal comma multiplies typed numbers by a thousand](bug-a-decimal-comma-multiplies-typed-numbers-by-a-thousand.md)
 - [A first new site with a gap shifts all predictions](bug-a-first-new-site-with-a-gap-shifts-all-predictions.md)
 - [A fit in hours is applied to days](bug-a-fit-in-hours-is-applied-to-days.md)
