@@ -690,7 +690,7 @@ the check has not been repeated on separate machines. The rest of this page is f
 ## The runs
 
 The last is of `45aa4ee`, built in release. The seeds were drawn at random and each was run once; there was no other run on that commit by the auditor.
-One 32-core machine, shared with other work; a namespace and a loop disk for each node. [The runs on separate machines](../docs/promises.md#on-separate-machines) are not the auditor's, who only judged the last one's record.
+One 32-core machine, shared with other work; a namespace and a loop disk for each node. [The runs on separate machines](separate-machines.md) are not the auditor's, who only judged the last one's record.
 
     python -m checker --seed 23325 --nodes 7 --analyst-sites 6000 --minutes 30
     python -m checker --seed SEED --nodes N
