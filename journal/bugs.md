@@ -509,3 +509,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)
 - [A faulty mountain station gets the sound ones flagged (open)](bug-faulty-mountain-station.md)
 - [R's `anova` found days and stations without an effect (partly open)](bug-false-days-and-stations.md)
+- [Each new fit went through all the others](bug-each-fit-goes-through-all.md)

@@ -53,26 +53,16 @@ def use_keys(cluster, count, connections=250):
     url, body = urlsplit(cluster.urls[0]), json.dumps({"dataset": cluster.upload(sites(5))})
     head = f"POST /v1/fits HTTP/1.1\r\nHost: cholla\r\nAuthorization: Bearer {cluster.token}\r\n"
 
-    def converse(keys):
+    def converse(first):
+        keys = range(first, count, connections)
         ends = ["\r\n"] * (len(keys) - 1) + ["Connection: close\r\n\r\n"]
         requests = (f"{head}Idempotency-Key: {k}\r\nContent-Length: {len(body)}\r\n{e}{body}" for k, e in zip(keys, ends))
         with socket.create_connection((url.hostname, url.port)) as connection:
             connection.sendall("".join(requests).encode())
-            answers = connection.makefile("rb").read().split(b"HTTP/1.1 ")[1:]
-        return [int(answer[:3]) for answer in answers]
-
-    def count_accepted(first):
-        """On a busy machine a few are not accepted. Others take their place, since their own keys may have expired."""
-        wanted, accepted = len(range(first, count, connections)), 0
-        while accepted < wanted:
-            keys = [f"{first}-{accepted}-{nth}" for nth in range(max(wanted - accepted, 10))]
-            statuses = converse(keys)
-            assert 200 in statuses and set(statuses) <= {200, 503}, statuses
-            accepted += statuses.count(200)
-        return accepted
+            return connection.makefile("rb").read().count(b"HTTP/1.1 200")
 
     with ThreadPoolExecutor(connections) as pool:
-        assert sum(pool.map(count_accepted, range(connections))) >= count
+        assert sum(pool.map(converse, range(connections))) == count
 
 
 def test_a_key_that_has_expired_does_not_give_away_its_first_token(tmp_path):

@@ -11,7 +11,7 @@ use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftSnapshotBuilder, RaftStateMachine};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use record::Stamp;
-use record::state::{Command, Manifest, Outcome, Reply, State, Topic};
+use record::state::{Command, Manifest, Outcome, Reply, Size, State, Topic};
 use record::stored::{decode_pair, encode_pair};
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -68,8 +68,8 @@ pub struct Record {
     applied: RwLock<Applied>,
     bells: [Notify; BELLS],
     bulk: AtomicU64,
-    /// Its encoded bytes when they were last measured, and the bulk by then.
-    measured: Mutex<(u64, u64)>,
+    /// Its size when that was last measured, and the bulk by then.
+    measured: Mutex<(Size, u64)>,
     /// The record's time, and when this node took it in, for the command that came soonest after it was stamped.
     clock: Mutex<(Stamp, Instant)>,
     /// Rung after every command, for the one task that does admission.
@@ -113,17 +113,18 @@ impl Record {
         self.bulk.load(Ordering::Relaxed)
     }
 
-    /// Brings [`bytes`](Self::bytes) up to date. It blocks.
+    /// Brings [`size`](Self::size) up to date. It blocks.
     pub fn measure(&self) {
         let bulk = self.bulk();
-        let bytes = self.copy().state.encoded_bytes();
-        *self.measured.lock() = (bytes, bulk);
+        let size = self.copy().state.measure();
+        *self.measured.lock() = (size, bulk);
     }
 
-    /// About what it takes when it is encoded.
-    pub fn bytes(&self) -> u64 {
-        let (bytes, bulk) = *self.measured.lock();
-        bytes + (self.bulk() - bulk)
+    /// Its last measure, with the requests and answers that have come since.
+    pub fn size(&self) -> Size {
+        let (mut size, bulk) = *self.measured.lock();
+        size.bytes += self.bulk() - bulk;
+        size
     }
 
     /// Completes when the topic may have changed since this call. Call it before looking.

@@ -92,7 +92,7 @@ impl Office {
                 return Some(Err(full));
             }
         };
-        if let Err(full) = self.voter.record.state().check_room_for(&command, self.voter.record.bytes()) {
+        if let Err(full) = self.voter.record.state().check_room_for(&command, self.voter.record.size()) {
             return Some(Err(full));
         }
         Box::pin(self.adopt_new_rules()).await;

@@ -52,6 +52,7 @@ pub use self::keys::{KeyPages, Lookup};
 pub use self::needs::Need;
 pub use self::query::Query;
 pub use self::shelf::{Manifest, Page, PageId};
+pub use self::size::Size;
 pub use self::spread::MissingCopy;
 pub use self::tickets::Ticket;
 pub use crate::admission::{Decision, Place};

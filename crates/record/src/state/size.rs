@@ -2,7 +2,7 @@
 
 use super::{Command, Order, State};
 use crate::Error;
-use crate::record::{FitState, Member, Upload};
+use crate::record::{FitId, FitState, Member, Upload};
 
 /// Encoded, the record may take this fraction of the smallest voter's memory for work. A voter has it about four times over:
 /// as it is used, in the last snapshot, in the next, and on its way to the disk.
@@ -14,16 +14,26 @@ const MODEST: u64 = 128;
 /// About what a fit or a file takes, beside a search's options and result.
 const ENTRY_BYTES: u64 = 256;
 
+/// A recent measure of the record.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Size {
+    /// What it takes when it is encoded, once the open fits have their results.
+    pub bytes: u64,
+    /// Later fits are not counted.
+    last_fit: FitId,
+}
+
 impl State {
-    /// What it takes when it is encoded. This goes through all of it.
-    pub fn encoded_bytes(&self) -> u64 {
-        crate::stored::length(self) as u64
+    /// This goes through the whole record, which is too slow to do for each request.
+    pub fn measure(&self) -> Size {
+        let open = self.fits.values().filter(|it| it.state == FitState::Open);
+        let bytes = crate::stored::length(self) as u64 + open.map(|it| it.record_bytes).sum::<u64>();
+        Size { bytes, last_fit: self.last_fit }
     }
 
-    /// Refuses a new fit or dataset that a record of so many [`bytes`](Self::encoded_bytes) has no room for, once the open
-    /// fits have their results.
+    /// Refuses a new fit or dataset that the record has no room for.
     /// Evaluations go to the disk, so fits that are open go on.
-    pub fn check_room_for(&self, command: &Command, bytes: u64) -> Result<(), Error> {
+    pub fn check_room_for(&self, command: &Command, size: Size) -> Result<(), Error> {
         use Order::*;
         let voters = self.voters.iter().filter_map(|voter| self.member_at(voter));
         let limit = |voter: &Member| (voter.profile.memory / FRACTION).max(LEAST_LIMIT);
@@ -44,13 +54,9 @@ impl State {
         if !adds {
             return Ok(());
         }
-        let of_fits = |are_open: bool| -> u64 {
-            let fits = self.fits.values().filter(|it| (it.state == FitState::Open) == are_open);
-            fits.map(|it| it.record_bytes).sum()
-        };
-        // Some fits may have ended since the record was measured.
-        let bytes = bytes.max(of_fits(false)) + of_fits(true);
-        let is_modest = || caller.is_none_or(|caller| self.bytes_of(&caller.owner) < most_bytes / MODEST);
+        let newer = self.fits.range(size.last_fit + 1..).map(|(_, it)| it.record_bytes);
+        let bytes = size.bytes + newer.sum::<u64>();
+        let is_modest = || caller.is_none_or(|caller| self.has_at_most(&caller.owner, most_bytes / MODEST));
         if bytes <= most_bytes / 4 * 3 || bytes <= most_bytes && is_modest() {
             Ok(())
         } else {
@@ -58,11 +64,11 @@ impl State {
         }
     }
 
-    fn bytes_of(&self, owner: &str) -> u64 {
+    fn has_at_most(&self, owner: &str, bytes: u64) -> bool {
         let fits = self.fits.values().filter(|it| it.owner == owner).map(|it| ENTRY_BYTES + it.record_bytes);
         let datasets = self.datasets_from(1).filter(|(_, it)| it.owner == owner);
         let files =
             datasets.filter_map(|(_, it)| self.files.get(&it.hash)).map(|it| 1 + it.parts.len() as u64);
-        fits.sum::<u64>() + ENTRY_BYTES * files.sum::<u64>()
+        fits.chain(files.map(|count| ENTRY_BYTES * count)).try_fold(bytes, u64::checked_sub).is_some()
     }
 }

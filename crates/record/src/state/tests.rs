@@ -1030,6 +1030,28 @@ fn answers_do_not_pile_up_behind_a_slow_evaluation() {
 }
 
 #[test]
+fn an_awaited_result_counts_once_before_and_after_the_record_is_measured() {
+    let mut state = State::sample(3);
+    let bytes = (member(1).profile.memory / 16).max(2 << 20);
+    let order = Order::CreateSearch {
+        dataset: 1,
+        spec: "s".into(),
+        bytes,
+        most_bytes: u64::MAX,
+        operators_optimizers: 0,
+    };
+    let (caller, key, lookup) = (analyst("ann"), Key::Drawn(0), Lookup::default());
+    let command = Command::Client { caller, key, order: order.clone(), lookup };
+    for has_room in [true, false] {
+        let before = state.measure();
+        state.order(order.clone()).unwrap();
+        for size in [before, state.measure()] {
+            assert_eq!(state.check_room_for(&command, size).is_ok(), has_room);
+        }
+    }
+}
+
+#[test]
 fn an_analysts_fits_have_a_limit_in_bytes() {
     let mut state = State::sample(3);
     let create = || Order::CreateSearch {
