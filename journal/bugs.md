@@ -110,6 +110,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)
 - [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
 - [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
+- [A failed first start made a new folder pass for a kept one](bug-failed-first-start.md)
 - [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)

@@ -1,5 +1,6 @@
 //! Opening a data folder, and reading off what [`decide`] needs to know of it.
 
+use std::fs::File;
 use std::io;
 use std::io::ErrorKind::{PermissionDenied, ResourceBusy, Unsupported};
 use std::net::SocketAddr;
@@ -15,6 +16,8 @@ use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 
 /// The part of a data folder that has the datasets' files.
 pub const DATASETS_FOLDER: &str = "datasets";
+/// An empty file that marks a new folder. The node removes it once the cluster's files have their copies.
+pub const NEW_FOLDER_MARK: &str = "datasets.awaited";
 /// Earlier releases put this file in the folders of a cluster that they had halted.
 const HALTED: &str = "second-cluster";
 
@@ -38,7 +41,7 @@ impl Folder {
             decide(launch, &without_a_ledger(dir)).map_err(io::Error::other)?;
         }
         set_aside_if_truncated(dir);
-        let (holding, store) = match open_store(dir).await {
+        let (holding, store) = match open_store(dir, is_new).await {
             Ok(store) => (holding(dir, &store), Some(store)),
             Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
                 return Err(error);
@@ -79,8 +82,13 @@ impl Folder {
 }
 
 /// Opens the file of a running node again. It may not have been readable at the start, and so gets the same scrutiny.
-pub(crate) async fn reopen(dir: &Path, cluster: Option<ClusterId>, address: SocketAddr) -> io::Result<Store> {
-    let store = open_store(dir).await?;
+pub(crate) async fn reopen(
+    dir: &Path,
+    cluster: Option<ClusterId>,
+    address: SocketAddr,
+    is_new: bool,
+) -> io::Result<Store> {
+    let store = open_store(dir, is_new).await?;
     let credential = cluster.map_or(Credential::None, Credential::Key);
     let launch = Launch { credential, seeds: Seeds::Itself, address };
     let verdict = close_if_refused(launch, &holding(dir, &store), Some(&store)).await;
@@ -104,9 +112,17 @@ fn without_a_ledger(dir: &Path) -> Holding {
     }
 }
 
-async fn open_store(dir: &Path) -> io::Result<Store> {
+async fn open_store(dir: &Path, is_new: bool) -> io::Result<Store> {
     let dir = dir.to_owned();
-    let opened = spawn_blocking(move || Store::open(&dir)).await?;
+    let open = move || {
+        // Once the ledger's file is there, only the mark shows that the folder is new. So the mark is synced first.
+        if is_new {
+            File::create(dir.join(NEW_FOLDER_MARK))?;
+            File::open(&dir)?.sync_all()?;
+        }
+        Store::open(&dir)
+    };
+    let opened = spawn_blocking(open).await?;
     opened.inspect_err(|error| tracing::error!(%error, "cannot open the ledger's file"))
 }
 

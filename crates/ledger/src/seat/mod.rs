@@ -150,7 +150,8 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
         if context.stop.run_until_cancelled(sleep(rest)).await.is_none() {
             return;
         }
-        opened = folder::reopen(&context.dir, context.cluster, context.address).await.ok();
+        let is_new = context.has_a_new_folder && !context.has_read_folder.load(Ordering::Acquire);
+        opened = folder::reopen(&context.dir, context.cluster, context.address, is_new).await.ok();
     }
 }
 

@@ -1,6 +1,5 @@
 //! The state of a node's repairs.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -31,12 +30,9 @@ pub struct Repairs {
 }
 
 impl Repairs {
-    /// For the datasets in this `folder`. Blocks.
+    /// For the datasets in this `folder`. One that `is_new` lacks its mark while its disk takes no writes. Blocks.
     pub fn new(folder: &Path, is_new: bool) -> Self {
-        let mark = folder.with_extension("awaited");
-        if is_new {
-            drop(File::create(&mark));
-        }
+        let mark = folder.with_file_name(ledger::NEW_FOLDER_MARK);
         Self {
             copying: Semaphore::new(COPIES_AT_ONCE),
             lacking: Semaphore::new(LACKS_AT_ONCE),
