@@ -39,6 +39,7 @@ mod wire;
 pub use arrival::Arrival;
 pub use config::Config;
 pub use directory::{Lineage, Position};
+pub use disk::bookmark::bookmarked_index;
 pub use disk::folder::{DATASETS_FOLDER, Folder, NEW_FOLDER_MARK, examine};
 pub use disk::founding::{Recovered, force_recovery, found, grow};
 pub use disk::reserve::LEAST as LEAST_RESERVE;

@@ -3,6 +3,7 @@
 
 pub mod archive;
 pub mod aside;
+pub mod bookmark;
 mod checked;
 pub mod draft;
 pub mod folder;

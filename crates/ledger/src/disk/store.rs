@@ -102,6 +102,7 @@ enum Job {
 
 #[derive(Clone)]
 pub struct Store {
+    pub(super) dir: Arc<Path>,
     contents: Arc<Mutex<Contents>>,
     jobs: mpsc::Sender<Job>,
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
@@ -214,7 +215,8 @@ impl Store {
         let writer = move || write_all(database, queue, is_only_copy, (reserve, has_log));
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, origin, pulse, gauge })
+        let (dir, contents) = (dir.into(), Arc::new(Mutex::new(contents)));
+        Ok(Self { dir, contents, jobs, scarred, origin, pulse, gauge })
     }
 
     /// Whether the file is a [copy](super::origin) that has not caught up yet.

@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 
-use ledger::{Digest, Error, Ledger, Lineage};
+use ledger::{Digest, Error, Ledger, Lineage, bookmarked_index};
 
 use super::{Disk, Verified};
 use crate::blocking;
@@ -25,15 +25,17 @@ pub struct Sorting {
 }
 
 impl Sorting {
-    /// For a node that has saved nothing yet. If a cluster of one has a copy from after the end of its log, its ledger is an old
-    /// one, and any file may be of a dataset that it has forgotten. Blocks.
+    /// For a node that has saved nothing yet. If a cluster of one has a bookmark or a copy from after the end of its log, its
+    /// ledger is an old one, and any file may be of a dataset that it has forgotten. Blocks.
     pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
         let Some((history, end)) = ledger.lineage().zip(ledger.end_at_start()).filter(|_| ledger.is_alone())
         else {
             return Self::default();
         };
         let files = disk.inventory();
-        let mut dates = files.iter().filter_map(|hash| disk.date_of(hash));
+        let bookmark = disk.folder().parent().and_then(|dir| bookmarked_index(dir, history.cluster()));
+        let mut dates =
+            files.iter().filter_map(|hash| disk.date_of(hash)).chain(bookmark.map(|it| history.position(it)));
         match dates.any(|date| history.includes(date) && date > history.position(end)) {
             true => Self { strays: HashSet::from_iter(files), ..Self::default() },
             false => Self::default(),
