@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ledger::{Digest, Position};
+use ledger::{Digest, Ledger, Position};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -227,10 +227,19 @@ impl Files {
 
     /// Returns once the file is synced to this node's disk, with its [`date`](super::dates).
     pub async fn save(&self, file: File, date: Option<Position>) -> io::Result<()> {
+        self.save_by(move |disk| disk.save(&file.verified, date)).await
+    }
+
+    /// The same for a file that has only been read. A copy that is there keeps its date.
+    pub async fn save_spare(&self, file: File, date: Option<Position>) -> io::Result<()> {
+        self.save_by(move |disk| disk.save(&file.verified, disk.date_of(&file.verified.hash).or(date))).await
+    }
+
+    async fn save_by(&self, write: impl FnOnce(&Disk) -> io::Result<()> + Send + 'static) -> io::Result<()> {
         let bell = self.saved.clone();
         // Rung by the thread that saves, because the caller gives up if the file is condemned meanwhile.
         let save = move |disk: &Disk| {
-            let saved = disk.save(&file.verified, date);
+            let saved = write(disk);
             bell.notify_one();
             saved
         };
@@ -273,10 +282,16 @@ impl Files {
         blocking(move || turn.disk().confirm(&hash)).await
     }
 
-    /// The same, for a copy that is to count from this [`date`](super::dates) on. A disk that takes no writes keeps the old one.
-    pub async fn renew(&self, hash: Digest, date: Option<Position>) -> io::Result<()> {
+    /// The same, for a copy that is to count from now on. It keeps its [date](super::dates) if the disk takes no writes, or if
+    /// that date is of another history, since the folder may not have been [sorted](super::superseded) yet.
+    pub async fn renew(&self, hash: Digest, ledger: &Ledger) -> io::Result<()> {
+        let (history, now) = (ledger.lineage(), ledger.last_position());
         let turn = self.turn_to_sync().await;
-        blocking(move || turn.disk().renew(&hash, date).or_else(|_| turn.disk().confirm(&hash))).await
+        let renew = move |disk: &Disk| match history.zip(disk.date_of(&hash)) {
+            Some((history, date)) if !history.includes(date) => disk.confirm(&hash),
+            _ => disk.renew(&hash, now).or_else(|_| disk.confirm(&hash)),
+        };
+        blocking(move || renew(turn.disk())).await
     }
 
     async fn turn_to_sync(&self) -> Turn {

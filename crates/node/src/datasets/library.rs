@@ -238,7 +238,7 @@ pub(super) fn parse(
     let dataset = geometry::Dataset::read(rows.clone()).map_err(|error| rows.blame(api::invalid(error)))?;
     // These copies only spare a later fetch, so nothing waits for them.
     for (files, file) in rows.texts().map(|file| (files.clone(), file.clone())) {
-        tokio::spawn(async move { files.save(file, date).await });
+        tokio::spawn(async move { files.save_spare(file, date).await });
     }
     Ok(dataset)
 }

@@ -88,8 +88,11 @@ impl Datasets {
     async fn check_or_copy(&self, dataset: &Dataset, refused: &Notify) -> Result<(), api::Error> {
         let (hash, me, date) = (dataset.hash, self.endpoint.me(), self.ledger.last_position());
         let is_holder = dataset.sources.contains(&me);
-        let found =
-            if is_holder { self.files.confirm(hash).await } else { self.files.renew(hash, date).await };
+        let found = if is_holder {
+            self.files.confirm(hash).await
+        } else {
+            self.files.renew(hash, &self.ledger).await
+        };
         let Err(error) = found else { return Ok(()) };
         if is_holder && !dataset.unsound.contains(&me) {
             self.report_damage(hash, &error).await?;
@@ -142,9 +145,9 @@ impl Datasets {
             && let Some(last) = page.last()
         {
             after = Some(last.hash);
-            let date = self.ledger.last_position();
             for file in &page {
-                if self.files.has(file.hash).await && self.files.renew(file.hash, date).await.is_ok() {
+                if self.files.has(file.hash).await && self.files.renew(file.hash, &self.ledger).await.is_ok()
+                {
                     self.ledger.holds(file.hash, file.era).await?;
                 }
             }

@@ -4,7 +4,7 @@
 //! finds itself in another history: after a recovery, or under another cluster's ledger. Its *strays* are the files that this
 //! history cannot answer for. They may be the only copies of acknowledged datasets, so they are never just erased.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
@@ -92,16 +92,22 @@ async fn strays(
     // Earlier releases made a note only after a recovery.
     let seems_at_home = is_sorted || noted.is_none() && history.recoveries() == 0;
     let known = HashSet::<Digest>::from_iter(ledger.known_as_deleted(condemned).await?);
-    let was_deleted = move |hash: &Digest| match disk.date_of(hash) {
-        Some(date) => history.includes(date) && (known.contains(hash) || !is_alone),
+    let files = held.to_vec();
+    let dates: HashMap<_, _> =
+        blocking(move || files.into_iter().filter_map(|hash| Some((hash, disk.date_of(&hash)?))).collect())
+            .await;
+    let was_deleted = |hash: &Digest| match dates.get(hash) {
+        Some(&date) => history.includes(date) && (known.contains(hash) || !is_alone),
         None => seems_at_home && known.contains(hash),
     };
-    let condemned = condemned.to_vec();
-    let mut strays: HashSet<_> =
-        blocking(move || condemned.into_iter().filter(|it| !was_deleted(it)).collect()).await;
+    let mut strays = HashSet::from_iter(condemned.iter().copied().filter(|it| !was_deleted(it)));
     if history.recoveries() > 0 && !is_sorted && !held.is_empty() {
         let passing = HashSet::<Digest>::from_iter(ledger.cut_off_uploads().await?);
-        strays.extend(held.iter().filter(|&hash| passing.contains(hash)));
+        // Another owner may have uploaded it in the part of the log that is lost. A folder that has no note is new or has just
+        // been upgraded, perhaps long after the recovery.
+        let may_have_come_again =
+            |hash: &Digest| dates.get(hash).map_or(noted.is_some(), |&date| !history.includes(date));
+        strays.extend(held.iter().filter(|&hash| passing.contains(hash) || may_have_come_again(hash)));
     }
     Ok(strays)
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledger::Assignments;
 use tokio::time::sleep;
 
 use super::Datasets;
@@ -22,17 +23,19 @@ impl Datasets {
         }
     }
 
-    /// Sweeps on joining and after each deletion, and otherwise every ten minutes. Once there has been a deletion it also
+    /// Sweeps on joining and after each deletion or recovery, and otherwise every ten minutes. Once there has been a deletion it also
     /// sweeps after saving a file, which may have been condemned while it was on its way.
     async fn sweep_when_due(&self, variances: &KeptVariances) {
         let mut assignments = self.ledger.assignments();
         let mut sorting = std::mem::take(&mut *self.sorting.lock());
         loop {
             let seen = assignments.borrow_and_update().condemnations;
+            let history = self.ledger.lineage();
+            let is_due = |now: &Assignments| now.condemnations != seen || self.ledger.lineage() != history;
             let is_done = self.sweep(&mut sorting).await & variances.sweep(&self.ledger).await.is_ok();
             let pause = if is_done { ROUTINE } else { RETRY };
             tokio::select! {
-                changed = assignments.wait_for(|now| now.condemnations != seen) => if changed.is_err() { return },
+                changed = assignments.wait_for(is_due) => if changed.is_err() { return },
                 () = self.files.saved.notified(), if seen > 0 => {}
                 () = sleep(pause) => {}
             }
