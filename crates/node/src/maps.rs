@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use geometry::{Census, Columns, Meter};
-use ledger::{Arrival, Caller, DatasetId, NewSites, Role, Run, Upload};
+use ledger::{Caller, DatasetId, Role, Run, Upload};
 use likelihood::{Answer, Attempt, CoreSeconds, Prediction, Problem, Request, Reuse, Tally, Verdict};
 
 use super::build::BUILD;
-use super::datasets::{Allotment, Incoming, Lease, Verified};
+use super::datasets::{Allotment, Copies, Incoming, Lease, Verified};
 use super::memory::resident_bytes;
 use super::{Node, blocking};
 
@@ -83,13 +83,12 @@ pub(super) async fn reuse(
     node.datasets.scan_within(allotment, work).await
 }
 
-/// Stores new sites that a request lists, but that are too many for the ledger. Keep the arrival until the
-/// evaluation has been submitted.
-pub async fn store_sites(
-    node: &Node,
+/// Stores new sites that a request lists, but that are too many for the ledger.
+pub async fn store_sites<'a>(
+    node: &'a Node,
     (caller, key): (&Caller, Option<String>),
     columns: Arc<Columns>,
-) -> Result<(NewSites, Arrival), api::Error> {
+) -> Result<Copies<'a>, api::Error> {
     for name in columns.0.keys() {
         columns.column(name).map_err(|error| api::invalid(format!("in `predict`: {error}")))?;
     }
@@ -103,11 +102,10 @@ pub async fn store_sites(
     let called_off = incoming.called_off();
     let copied =
         async { node.datasets.copy(table(incoming, header, rows, write).await?, |_| census(rows)).await };
-    let (upload, arrival) = tokio::select! {
-        copied = copied => copied?,
-        error = called_off => return Err(error),
-    };
-    Ok((NewSites::File(upload.into()), arrival))
+    tokio::select! {
+        copied = copied => copied,
+        error = called_off => Err(error),
+    }
 }
 
 /// Stores predictions as a CSV file of the fit's owner. Returns once that is on two disks. The ledger deletes it again
@@ -128,9 +126,9 @@ pub(super) async fn store(node: &Node, run: &Run, answer: Arc<Answer>) -> Result
         prediction.draws[row * count..][..count].iter().for_each(|draw| _ = write!(text, ",{draw:?}"));
     };
     let incoming = table(node.datasets.receive(&owner, None).prepaid(), header, rows, write).await?;
-    let (upload, _arrival) = node.datasets.copy(incoming, |_| census(rows)).await?;
-    let upload = Upload { result_of: Some(run.run), is_prepaid: true, ..upload };
-    Ok(node.ledger.record_dataset(&owner, None, upload).await?.id)
+    let copies = node.datasets.copy(incoming, |_| census(rows)).await?;
+    let as_result = |upload| Upload { result_of: Some(run.run), is_prepaid: true, ..upload };
+    Ok(copies.record(|upload| node.ledger.record_dataset(&owner, None, as_result(upload))).await?.id)
 }
 
 fn prediction_of(answer: &Answer) -> &Prediction {

@@ -37,5 +37,5 @@ pub use library::{Datasets, FOLDER};
 pub use parts::{Download, PART};
 pub(crate) use rows::Rows;
 pub use stored::Subscription;
-pub use upload::Incoming;
+pub use upload::{Copies, Incoming};
 pub use view::View;

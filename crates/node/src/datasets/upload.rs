@@ -18,7 +18,7 @@ use super::Datasets;
 use super::ailments::Ailments;
 use super::content::{Draft, Verified};
 use super::copies::{Keep, order};
-use super::files::Named;
+use super::files::{File, Named};
 use super::rows::Rows;
 use super::typed::Bounded;
 use crate::blocking;
@@ -27,6 +27,8 @@ use crate::blocking;
 const SLOWEST: u64 = 4 << 20;
 /// A file of unknown length is charged this far ahead, so that the ledger need not hear of each part.
 const CHARGED_AHEAD: u64 = 8 << 20;
+/// How often the ledger is asked to record an upload, if deletions of the same file keep condemning its copies.
+const MOST_ORDERS: usize = 16;
 
 /// A file that is arriving. If this is dropped, all of it goes: from the disks, and from its owner's quota.
 pub struct Incoming {
@@ -158,6 +160,56 @@ async fn owned_by(
     }
 }
 
+/// A file that is on enough disks. If this is dropped before the file is recorded, they erase it.
+pub struct Copies<'a> {
+    datasets: &'a Datasets,
+    upload: Upload,
+    arrival: Arrival,
+    part: Option<(UploadId, usize)>,
+    _served: Option<File>,
+}
+
+impl Copies<'_> {
+    pub fn with_doubts(mut self, doubts: Option<Doubts>) -> Self {
+        self.upload.doubts = doubts;
+        self
+    }
+
+    /// Gives the ledger the `order` that records the file. If the last dataset with the same bytes has gone since the copies
+    /// were begun, they may have been erased with it. They are then made again, and the order is repeated.
+    pub async fn record<T, F: Future<Output = Result<T, ledger::Error>>>(
+        mut self,
+        order: impl Fn(Upload) -> F,
+    ) -> Result<T, api::Error> {
+        for _ in 0..MOST_ORDERS {
+            match order(Upload { arrival: Some(self.arrival.id()), ..self.upload.clone() }).await {
+                Err(ledger::Error::TooFewCopies) => {}
+                outcome => return Ok(outcome?),
+            }
+            let era = self.arrival.begin_copies(self.upload.hash).await?;
+            if std::mem::replace(&mut self.upload.era, era) == era {
+                break;
+            }
+            Box::pin(self.make(None)).await?;
+        }
+        Err(ledger::Error::TooFewCopies.into())
+    }
+
+    async fn make(&mut self, typed: Option<Named>) -> Result<(), api::Error> {
+        let (ledger, Upload { hash, size, .. }) = (&self.datasets.ledger, &self.upload);
+        let targets = match self.part {
+            // A part that the cluster has already goes to its holders, or each upload would add a team.
+            Some((upload, number)) if !ledger.is_kept(*hash).await? => {
+                ledger.part_targets(self.arrival.caller(), upload, number).await?
+            }
+            _ => ledger.upload_targets(*hash).await?,
+        };
+        let copies = self.datasets.replicate((*hash, *size), typed, targets);
+        self.upload.holders = self.arrival.during(*hash, copies).await?;
+        Ok(())
+    }
+}
+
 impl Datasets {
     /// Where a file of the caller's is put as it arrives. `key` is the idempotency key of its request.
     pub fn receive(&self, caller: &Caller, key: Option<String>) -> Incoming {
@@ -218,12 +270,12 @@ impl Datasets {
 
     /// Returns once the file has passed its `check`, and would survive the loss of any one node, or of one zone in three.
     ///
-    /// The check may come with the file's typed form. The copies stay on the disks for as long as the arrival lasts, which must be until the upload has been recorded.
+    /// The check may come with the file's typed form.
     pub async fn copy<F: Future<Output = Result<(Census, Option<Verified>), api::Error>>>(
         &self,
         incoming: Incoming,
         check: impl FnOnce(Verified) -> F,
-    ) -> Result<(Upload, Arrival), api::Error> {
+    ) -> Result<Copies<'_>, api::Error> {
         let Incoming { arrival, size, fate, part, excess, .. } = incoming;
         let caller = arrival.caller();
         let (hash, csv) = match fate {
@@ -235,8 +287,7 @@ impl Datasets {
         };
         if let Some(Excess { refusal, .. }) = excess {
             let known = owned_by(&self.ledger, caller, part).await?.into_iter().find(|it| it.hash == hash);
-            let upload = self.copy_again(known.ok_or(refusal)?, csv).await?;
-            return Ok((Upload { arrival: Some(arrival.id()), ..upload }, arrival));
+            return self.copy_again(known.ok_or(refusal)?, csv, arrival).await;
         }
         let csv = csv.expect("a file within the quota is kept");
         if part.is_none() {
@@ -244,39 +295,27 @@ impl Datasets {
             self.ledger.may_upload(caller, hash, 0).await?;
         }
         let (Census { rows: n, repeats, checks_labels }, typed) = check(csv.clone()).await?;
-        let _served = self.files.adopt(csv).await;
+        let _served = Some(self.files.adopt(csv).await);
         let era = arrival.begin_copies(hash).await?;
         let typed = OptionFuture::from(typed.map(|typed| self.forms.adopt(hash, typed))).await;
-        let targets = match part {
-            // A part that the cluster has already goes to its holders, or each upload would add a team.
-            Some((upload, number)) if !self.ledger.is_kept(hash).await? => {
-                self.ledger.part_targets(caller, upload, number).await?
-            }
-            _ => self.ledger.upload_targets(hash).await?,
-        };
-        let holders = arrival.during(hash, self.replicate((hash, size), typed, targets)).await?;
-        let upload = Upload {
-            is_prepaid: false,
-            hash,
-            n,
-            repeats,
-            checks_labels,
-            size,
-            holders,
-            era,
-            arrival: Some(arrival.id()),
-            ..Upload::default()
-        };
-        Ok((upload, arrival))
+        let upload = Upload { hash, n, repeats, checks_labels, size, era, ..Upload::default() };
+        let mut copies = Copies { datasets: self, upload, arrival, part, _served };
+        copies.make(typed).await.map(|()| copies)
     }
 
     /// Makes sure that a dataset which its owner has sent again is still on enough disks. If it is not, and `csv` was
     /// not kept, the holders report their damage, and so the next try is kept.
-    async fn copy_again(&self, known: Dataset, csv: Option<Verified>) -> Result<Upload, api::Error> {
+    async fn copy_again(
+        &self,
+        known: Dataset,
+        csv: Option<Verified>,
+        arrival: Arrival,
+    ) -> Result<Copies<'_>, api::Error> {
         let Dataset { hash, n, repeats, checks_labels, size, era, .. } = known;
         let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
         let holders = self.replicate((hash, size), None, self.ledger.upload_targets(hash).await?).await?;
-        Ok(Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() })
+        let upload = Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() };
+        Ok(Copies { datasets: self, upload, arrival, part: None, _served })
     }
 
     /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle. If those

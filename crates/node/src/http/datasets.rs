@@ -12,7 +12,7 @@ use bytes::Bytes;
 use covariance::Model;
 use futures_util::stream;
 use geometry::Checked;
-use ledger::{Arrival, Caller, DatasetId, Doubts, Upload};
+use ledger::{Caller, DatasetId, Doubts, Upload};
 use serde::Deserialize;
 
 use super::app::App;
@@ -22,7 +22,7 @@ use super::errors::Reply;
 use super::extract::{Bearer, Key, Path, Query};
 use super::listing::{self, Range};
 use super::loans::Loan;
-use crate::datasets::{Download, Incoming, LARGEST_FILE, PART, Verified};
+use crate::datasets::{Copies, Download, Incoming, LARGEST_FILE, PART, Verified};
 use crate::{Node, blocking};
 
 /// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
@@ -63,9 +63,10 @@ pub async fn upload(
 ) -> Reply<Dataset> {
     let loan = loan.id()?;
     let (is_screened, incoming) = (codes.are_screened()?, app.node.datasets.receive(&caller, key.clone()));
-    let (upload, _, _arrival) =
-        take_in(&app, incoming, (body, form), is_screened).await.map_err(|it| it.error)?;
-    let dataset = app.ledger.record_dataset(&caller, key, Upload { loan, ..upload }).await?;
+    let (copies, _) = take_in(&app, incoming, (body, form), is_screened).await.map_err(|it| it.error)?;
+    let dataset = copies
+        .record(|upload| app.ledger.record_dataset(&caller, key.clone(), Upload { loan, ..upload }))
+        .await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 
@@ -83,7 +84,7 @@ pub async fn take_in(
     mut incoming: Incoming,
     (body, form): (Body, Form),
     is_screened: bool,
-) -> Result<(Upload, Option<Checked>, Arrival), Refusal> {
+) -> Result<(Copies<'_>, Option<Checked>), Refusal> {
     let (called_off, owner) = (incoming.called_off(), incoming.owner());
     let (mut found, mut is_of_the_file) = (None, false);
     let copied = async {
@@ -112,9 +113,9 @@ pub async fn take_in(
         copied = copied => copied,
         error = called_off => Err(error),
     };
-    let ((upload, arrival), (checked, doubts)) =
+    let (copies, (checked, doubts)) =
         (copied.map_err(|error| Refusal { error, is_of_the_file })?, found.unzip());
-    Ok((Upload { doubts, ..upload }, checked, arrival))
+    Ok((copies.with_doubts(doubts), checked))
 }
 
 /// Refuses a model that reads a column in which the upload found a code for gaps, or a doubtful label. The known noise is exempt, since a

@@ -6,7 +6,7 @@ use api::{Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
 use axum::Json;
 use axum::response::Response;
 use futures_util::{Stream, TryStreamExt, stream};
-use ledger::{Caller, EvaluationState, FitId};
+use ledger::{Caller, EvaluationState, FitId, NewSites, Submission, Upload};
 use likelihood::Experience;
 use optimizer::PROMISED;
 use serde::Deserialize;
@@ -67,13 +67,13 @@ pub async fn submit(
         records::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
             .await?;
     let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
-    let mut submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
-    let mut _arrival = None;
-    if let Some(columns) = apart {
-        let (sites, arrival) = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;
-        (submission.sites, _arrival) = (Some(sites), Some(arrival));
-    }
-    show(&app.ledger.submit(&caller, key, id, submission).await?).map(Json)
+    let submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
+    let Some(columns) = apart else {
+        return show(&app.ledger.submit(&caller, key, id, submission).await?).map(Json);
+    };
+    let with = |sites: Upload| Submission { sites: Some(NewSites::File(sites.into())), ..submission.clone() };
+    let copies = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;
+    show(&copies.record(|sites| app.ledger.submit(&caller, key.clone(), id, with(sites))).await?).map(Json)
 }
 
 /// List a fit's evaluations in order.

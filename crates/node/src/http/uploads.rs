@@ -59,7 +59,7 @@ pub async fn send_part(
 ) -> Reply<Upload> {
     let number = part.checked_sub(1).ok_or_else(|| not_found("part; they count from 1"))?;
     let incoming = app.node.datasets.receive(&caller, key.clone()).into_part(id, number).await?;
-    let (file, found, _arrival) = match take_in(&app, incoming, (body, form), false).await {
+    let (copies, found) = match take_in(&app, incoming, (body, form), false).await {
         Ok(taken) => taken,
         Err(refusal) if refusal.is_of_the_file => {
             return Err(refuse(&app, &caller, (id, part), refusal.error).await);
@@ -69,7 +69,7 @@ pub async fn send_part(
     let header = found.as_ref().map(|it| blake3::hash(it.header.join("\n").as_bytes()).into());
     let named =
         Part { upload: id, number, header, sketch: found.map(|it| it.sketch(SKETCH)).unwrap_or_default() };
-    match app.ledger.record_part(&caller, key, file, named).await.map_err(Error::from) {
+    match copies.record(|file| app.ledger.record_part(&caller, key.clone(), file, named.clone())).await {
         Err(error) if error.code == Code::InvalidInput => Err(refuse(&app, &caller, (id, part), error).await),
         recorded => Ok(Json(show(recorded?))),
     }
