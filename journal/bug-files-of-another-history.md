@@ -12,7 +12,7 @@ A recovery lists the files that it holds only in passing, and those get their se
 A node without a key refuses datasets that have no ledger, as it does a damaged ledger.
 
 Independent testing of that fix gave a cluster of one an old ledger that knew a later dataset's bytes as deleted, as a loan or as a part (`an_older_ledger_erases_a_dataset_*`).
-A copy that is dated after the end of the log now shows at the start that the ledger is old, and every file gets its second name. Without extended attributes there are no dates, and only files that the ledger does not know are kept.
+A copy that is dated after the end of the log now shows at the start that the ledger is old, and every file gets its second name. Without extended attributes there are no dates, which took [a further fix](bug-older-ledger-without-dates.md).
 
 A restore still takes a folder that has datasets: one that was cut short leaves such a folder, and must be repeatable.
 

@@ -484,6 +484,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
 - [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
+- [Without extended attributes, an older ledger erased a later dataset](bug-older-ledger-without-dates.md)
+- [After a recovery, one owner's deletion erased another's forgotten dataset](bug-forgotten-second-owner.md)
+- [A file that came again while it was being deleted was refused](bug-upload-beside-a-deletion.md)
 - [New sites over HTTP were checked less than data](bug-unchecked-new-sites.md)
 - [A pair that had lost a folder could not grow](bug-growing-pair-lost-its-receipt.md)
 - [A backup refused a fresh disk, and its own leavings](bug-folders-taken-for-used.md)

@@ -375,3 +375,6 @@ The test of 6e350694 fails once `check_room` empties nothing. For that, its four
 
 The set-up of `test_a_key_that_has_expired_does_not_give_away_its_first_token` failed again, with 4 of 106,000 requests not accepted after their one repeat. We suppose that these had taken effect, and that their keys had expired by then.
 It now makes up for each `unavailable` under a new key, and fails on any other answer. So it is looser about shed requests, and **why they are shed is not traced.** It first failed once most keyed POSTs read the ledger before they write.
+
+`an_older_ledger_erases_a_dataset_*` and `a_recovery_erases_a_forgotten_dataset_*` now share their scene, in `tests/bugs/lib/_forgotten_table.py`. Their steps, waits and verdicts are the same.
+The first also tries an upload that lacks only its `finish`, and no longer overlooks a refusal of its deletion.

@@ -6,51 +6,16 @@ unfinished upload. Only a recovery lists what passes, and `Lineage::includes` ta
 own. In the control the old ledger knows nothing of the table.
 """
 
-import contextlib
-import time
-
-from _storage_nodes import Nodes, patiently
-from cluster import wait_until
-from samples import sites
+from _forgotten_table import copies_left_by_an_older_ledger
+from _storage_nodes import Nodes
 from verdict import verdict
-
-TABLE = sites(30, 2)
 
 
 def is_set_aside(known_as):
-    def holds(folder):
-        with contextlib.suppress(FileNotFoundError):
-            return any(path.read_bytes() == TABLE for path in nodes.data(0).glob(f"{folder}/*"))
-
     with Nodes(1, seeds=1) as nodes:
-        nodes.found()
-        ledger, passing = nodes.data(0) / "ledger.redb", None
-        if known_as == "deleted":
-            nodes.request("DELETE", f"/v1/datasets/{nodes.upload(TABLE)}")
-        if known_as == "loan":
-            nodes.request("POST", "/v1/datasets?loan=77", TABLE)
-            passing = "/v1/loans/77"
-        if known_as == "part":
-            passing = "/v1/uploads/" + nodes.request("POST", "/v1/uploads", {"parts": 2})["id"]
-            nodes.request("POST", f"{passing}/parts/1", TABLE)
-        nodes.kill(0)
-        old = ledger.read_bytes()
-        nodes.restart(0)
-        if known_as == "part":
-            nodes.request("POST", f"{passing}/parts/2", sites(30, 3))
-            nodes.request("POST", f"{passing}/finish")
-        else:
-            nodes.upload(TABLE)
-        nodes.kill(0)
-        ledger.write_bytes(old)
-        nodes.restart(0)
-        time.sleep(2)
-        if passing:
-            patiently(lambda: nodes.request("DELETE", passing), 10)
-        wait_until(lambda: not holds("datasets"), "the sweep")
-        return holds("datasets.superseded")
+        return copies_left_by_an_older_ledger(nodes, known_as)
 
 
 assert is_set_aside(None), "the control"
-erased = [known_as for known_as in ("deleted", "loan", "part") if not is_set_aside(known_as)]
+erased = [known_as for known_as in ("deleted", "loan", "part", "last part") if not is_set_aside(known_as)]
 verdict(bool(erased), f"the only copy was erased where the old ledger knew it as: {erased}; right is nowhere")
