@@ -111,6 +111,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)
 - [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
 - [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
+- [A failed first start made a new folder pass for a kept one](bug-failed-first-start.md)
 - [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)
@@ -487,6 +488,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
 - [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
+- [Without extended attributes, an older ledger erased a later dataset](bug-older-ledger-without-dates.md)
+- [After a recovery, one owner's deletion erased another's forgotten dataset](bug-forgotten-second-owner.md)
+- [A file that came again while it was being deleted was refused](bug-upload-beside-a-deletion.md)
 - [New sites over HTTP were checked less than data](bug-unchecked-new-sites.md)
 - [A pair that had lost a folder could not grow](bug-growing-pair-lost-its-receipt.md)
 - [A backup refused a fresh disk, and its own leavings](bug-folders-taken-for-used.md)
