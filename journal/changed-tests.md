@@ -378,3 +378,5 @@ It now makes up for each `unavailable` under a new key, and fails on any other a
 
 `an_older_ledger_erases_a_dataset_*` and `a_recovery_erases_a_forgotten_dataset_*` now share their scene, in `tests/bugs/lib/_forgotten_table.py`. Their steps, waits and verdicts are the same.
 The first also tries an upload that lacks only its `finish`, and no longer overlooks a refusal of its deletion.
+`a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other` demanded one message of both nodes. The survivor must now give [its new one](bug-advice-to-give-up-sound-logs.md), which names the same node.
+`a_late_survivors_advice_*`, `a_lagging_voter_follows_*` and `a_wiped_voter_follows_*` take their scene from `tests/bugs/lib/_refused_recovery.py`. Their steps, waits and verdicts are the same.
