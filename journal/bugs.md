@@ -104,7 +104,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A restored copy took a node of the real cluster](bug-restore-drill.md)
 - [A recovery went on without a survivor that had more](bug-unheard-survivor.md)
 - [A worker of a lost recovery took the last log away](bug-rival-recoveries.md)
-- [What the fixes for rival recoveries and new folders left](bug-left-by-recoveries.md)
 - [A wiped voter followed a refused recovery](bug-wiped-voter-follows-a-refused-recovery.md)
 - [A lagging voter followed a refused recovery](bug-lagging-voter-follows-a-refused-recovery.md)
 - [A recovery forgot a longer log that it had heard of](bug-objection-forgotten.md)

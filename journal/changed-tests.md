@@ -338,7 +338,6 @@ Three of those mends have a limit, which a new open case shows: rough fields far
 
 | Test | Verdict |
 |---|---|
-| `test_a_key_that_has_expired_*` | Its set-up sends a request once more after a 503, so it no longer notices a node that sheds a few of 106,000. It had failed once at a load of 160. A stall is the likely cause, but the answers were not kept. All must still be accepted, and what it says of keys is the same |
 | `a_long_run_keeps_anothers_evaluation_from_memory` | The long evaluation may be `queued` as well as `running` when the short one ends. The old form raced with its restart. It must now also be saved |
 | `test_what_it_cannot_do_is_refused_with_a_remedy` | Its last refusal needs 20,000 stations, since the filter now answers 2,100. A new test holds that answer to 1e-10, and demands the old refusal on a small node. It fails on 1503f7b6 |
 | `layouts.py` | One default draw in twenty is now a solid, which may fall back and has eight times as long. Surfaces and layers are held as before |
@@ -373,8 +372,7 @@ The test of 6e350694 fails once `check_room` empties nothing. For that, its four
 
 ## Not yet checked by anyone else
 
-The set-up of `test_a_key_that_has_expired_does_not_give_away_its_first_token` failed again, with 4 of 106,000 requests not accepted after their one repeat. We suppose that these had taken effect, and that their keys had expired by then.
-It now makes up for each `unavailable` under a new key, and fails on any other answer. So it is looser about shed requests, and **why they are shed is not traced.** It first failed once most keyed POSTs read the ledger before they write.
+The set-up of `test_a_key_that_has_expired_*` was loosened twice after it failed. [The bug behind that](bug-each-fit-goes-through-all.md) is mended, and the file is again that of 555d46dc.
 
 `an_older_ledger_erases_a_dataset_*` and `a_recovery_erases_a_forgotten_dataset_*` now share their scene, in `tests/bugs/lib/_forgotten_table.py`. Their steps, waits and verdicts are the same.
 The first also tries an upload that lacks only its `finish`, and no longer overlooks a refusal of its deletion.

@@ -6,7 +6,7 @@ A reading of that commit's documents, journal and tests listed 96 bugs and doubt
 | K | What | State | Test, or reason |
 |---|---|---|---|
 | 1, 2 | A whole quorum goes back in time; a replaced cluster serves on | impossible to prevent | [why](../docs/promises.md#what-no-design-can-prevent) |
-| 3 | A node is ready before its copies | [mended](bug-ready-before-its-copies.md); see [what that left](bug-left-by-recoveries.md) | `disks_replaced_in_turn_as_each_node_is_ready_*` |
+| 3 | A node is ready before its copies | [mended](bug-ready-before-its-copies.md) | `disks_replaced_in_turn_as_each_node_is_ready_*` |
 | 4 | A recovery erases files | [mended](bug-recovery-erases-files.md). What only lost voters had cannot be saved | `a_recovery_erases_the_files_*` |
 | 5 | A snapshot has no check | [mended](bug-unchecked-snapshot.md) | `a_snapshot_that_has_changed_in_memory_*` |
 | 6 | Fences rest on reasoning | now tested | `a_candidate_that_was_not_heard_at_the_gate_*` |
