@@ -1,6 +1,7 @@
 # The bugs found since 04f2766, and what their fixes cost
 
 Each bug has a short file of its own, [listed below](#every-bug). Those that are still open, wholly or in part, are under [known issues](../README.md#known-issues).
+A file tells of its bug as it stood then, so an older one may call a case open that has since been mended. [`open.txt`](../tests/bugs/open.txt) has the cases that fail today.
 *The audit of 04f2766* is the search of that commit by testers and reviewers who had written none of it.
 
 ## What the fixes cost
@@ -103,7 +104,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A restored copy took a node of the real cluster](bug-restore-drill.md)
 - [A recovery went on without a survivor that had more](bug-unheard-survivor.md)
 - [A worker of a lost recovery took the last log away](bug-rival-recoveries.md)
-- [What the fixes for rival recoveries and new folders left](bug-left-by-recoveries.md)
 - [A wiped voter followed a refused recovery](bug-wiped-voter-follows-a-refused-recovery.md)
 - [A lagging voter followed a refused recovery](bug-lagging-voter-follows-a-refused-recovery.md)
 - [A recovery forgot a longer log that it had heard of](bug-objection-forgotten.md)
@@ -114,6 +114,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [An old copy beside a second bad disk denied results](bug-two-bad-disks.md)
 - [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
 - [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
+- [A failed first start made a new folder pass for a kept one](bug-failed-first-start.md)
 - [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)
@@ -131,7 +132,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 
 - [A stranger on a dead node's port became an operator](bug-borrowed-proof.md)
 - [A revoked token went on acting](bug-revoked-token.md)
-- [A restore revives a token that was revoked after the backup (open)](bug-token-revived-by-a-restore.md)
+- [A restore revives a token that was revoked after the backup](bug-token-revived-by-a-restore.md)
 - [Clients given `https://` sent their token in the clear](bug-token-in-the-clear.md)
 - [An operator's key gave an analyst a token, and a dismissal had no key](bug-keys-of-operators.md)
 - [One idempotency key cancelled two fits](bug-keys-of-cancellations.md)
@@ -331,6 +332,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pause was charged to the quota of seconds](bug-pause-charged.md)
 - [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
+
+### Later bugs, of any subject
+
 - [A decimal comma multiplies typed numbers by a thousand](bug-a-decimal-comma-multiplies-typed-numbers-by-a-thousand.md)
 - [A first new site with a gap shifts all predictions](bug-a-first-new-site-with-a-gap-shifts-all-predictions.md)
 - [A fit in hours is applied to days](bug-a-fit-in-hours-is-applied-to-days.md)
@@ -487,6 +491,9 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Stored numbers are taken for something else](bug-stored-numbers-misread.md)
 - [Hard links, empty columns, squares and recent systems](bug-links-squares-and-systems.md)
 - [A ledger erased files that it had never deleted](bug-files-of-another-history.md)
+- [Without extended attributes, an older ledger erased a later dataset](bug-older-ledger-without-dates.md)
+- [After a recovery, one owner's deletion erased another's forgotten dataset](bug-forgotten-second-owner.md)
+- [A file that came again while it was being deleted was refused](bug-upload-beside-a-deletion.md)
 - [New sites over HTTP were checked less than data](bug-unchecked-new-sites.md)
 - [A pair that had lost a folder could not grow](bug-growing-pair-lost-its-receipt.md)
 - [A backup refused a fresh disk, and its own leavings](bug-folders-taken-for-used.md)
@@ -509,3 +516,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)
 - [A faulty mountain station gets the sound ones flagged (open)](bug-faulty-mountain-station.md)
 - [R's `anova` found days and stations without an effect (partly open)](bug-false-days-and-stations.md)
+- [Each new fit went through all the others](bug-each-fit-goes-through-all.md)
