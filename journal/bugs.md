@@ -107,6 +107,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A wiped voter followed a refused recovery](bug-wiped-voter-follows-a-refused-recovery.md)
 - [A lagging voter followed a refused recovery](bug-lagging-voter-follows-a-refused-recovery.md)
 - [A recovery forgot a longer log that it had heard of](bug-objection-forgotten.md)
+- [A recovery named the shorter of two longer logs](bug-advice-names-a-shorter-log.md)
+- [A voter that had turned back could not be recovered](bug-no-log-after-turning-back.md)
 - [Sound voters advised moving their own folders away](bug-advice-to-give-up-sound-logs.md)
 - [`cholla up` never formed without its `ports.json`](bug-lost-file-of-ports.md)
 - [A recovery from a deposed leader erased last copies](bug-deposed-leaders-dates.md)

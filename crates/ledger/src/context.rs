@@ -25,6 +25,7 @@ use crate::disk::folder::Folder;
 use crate::disk::store::Store;
 use crate::dissent::Dissent;
 use crate::identity::ClusterId;
+use crate::raft::LogId;
 use crate::voter::Voter;
 use crate::wire::{Request, Service, decode, encode};
 
@@ -55,6 +56,9 @@ struct Greeting {
     /// In an answer to a new recovery: the sender has not been able to open its file, which may have a longer log.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     cannot_compare: bool,
+    /// In an answer to the node of a stopped recovery: where the sender's log ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    log_end: Option<LogId>,
 }
 
 /// A node that has offered its log to the gate.
@@ -170,7 +174,14 @@ impl Context {
     fn greeting(&self) -> Greeting {
         let directory = self.directory.borrow().clone();
         let refused = self.dissent.refused().or_else(|| self.dissent.stopped_here());
-        Greeting { from: self.address, directory, refused, works_on: false, cannot_compare: false }
+        Greeting {
+            from: self.address,
+            directory,
+            refused,
+            works_on: false,
+            cannot_compare: false,
+            log_end: None,
+        }
     }
 
     /// Whether a leader has lately answered this node's heartbeat.
@@ -204,6 +215,9 @@ impl Context {
         let has_no_more = theirs.directory.lineage == ours.lineage
             || (theirs.refused.is_none() && theirs.directory.gives_way_to(&ours));
         self.dissent.note_read(dialled, has_no_more && theirs.from == dialled);
+        if let Some(last) = theirs.log_end {
+            self.dissent.note_log_end(theirs.from, last);
+        }
     }
 
     /// A node without a vote does not leave a living leader for a recovery that the leader may yet stop, or for a rival.
@@ -376,6 +390,9 @@ impl Context {
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
                 let mut ours = Greeting { cannot_compare, ..context.greeting() };
                 ours.works_on = ours.directory.gives_way_to(&theirs.directory) && context.is_led();
+                if theirs.refused.is_some() && theirs.refused == theirs.directory.lineage {
+                    ours.log_end = context.dissent.log_end();
+                }
                 let unchanged = lineage.is_none() || lineage == ours.directory.lineage;
                 encode(&(ours, answer.filter(|_| unchanged)))
             }

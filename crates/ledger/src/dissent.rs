@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use crate::Error;
 use crate::directory::{Directory, Lineage};
 use crate::disk::store::{Contents, Objection, Objectors, Store};
-use crate::raft::Entry;
+use crate::raft::{Entry, LogId};
 
 const UNREAD: &str = "it cannot read this recovery, and may have results that the recovery lacks; upgrade it and start it \
     or, if it is gone for good, stop the recovered node and run `cholla recover` on it again";
@@ -62,8 +62,13 @@ impl Dissent {
         self.objectors.subscribe()
     }
 
-    fn objector(&self, objection: Objection) -> Option<SocketAddr> {
-        self.objectors.borrow().iter().find(|(_, it)| **it == objection).map(|(&node, _)| node)
+    /// The objector to recover from. The next recovery starts without these objections, so it must keep what all of them have.
+    fn longest_log(&self) -> Option<SocketAddr> {
+        let end = |(&node, objection): (&SocketAddr, &Objection)| match *objection {
+            Objection::LongerLog(last) => Some((last, node)),
+            Objection::Unread => None,
+        };
+        self.objectors.borrow().iter().filter_map(end).max().map(|(_, node)| node)
     }
 
     /// Takes up the objections that were made before the node's start.
@@ -73,11 +78,15 @@ impl Dissent {
 
     /// Why no leader answers this node, of the lineage `ours`, which would `otherwise` give that reason.
     pub fn outage(&self, me: SocketAddr, ours: Option<Lineage>, otherwise: Error) -> Error {
-        if let Some(node) = self.objector(Objection::LongerLog) {
-            return Error::LongerLog(node);
+        let longest = self.longest_log();
+        // A node that cannot say how much it has may have the most, so it comes first.
+        if let Some((node, _)) = self.objectors().into_iter().find(|(_, it)| *it == Objection::Unread) {
+            let other = longest
+                .map(|node| format!("; either way, keep the node at {node} running, which does have more"));
+            return Error::Refused { node, why: format!("{UNREAD}{}", other.unwrap_or_default()) };
         }
-        if let Some(node) = self.objector(Objection::Unread) {
-            return Error::Refused { node, why: UNREAD.into() };
+        if let Some(node) = longest {
+            return Error::LongerLog(node);
         }
         match &*self.refused.lock() {
             Some(recovery) if can_be_stopped(recovery, ours) => {
@@ -150,7 +159,7 @@ impl Dissent {
 
     /// This node's own recovery, if a longer log has stopped it before it could hand its log to any other node.
     pub fn stopped_here(&self) -> Option<Lineage> {
-        self.objector(Objection::LongerLog)?;
+        self.longest_log()?;
         let store = self.store.lock().clone()?;
         let contents = store.contents();
         let last = contents.last_log_id()?;
@@ -188,9 +197,24 @@ impl Dissent {
             _ if !ours.is_unused() => !std::mem::take(objectors).is_empty(),
             None | Some(Objection::Unread) if objects && can_stop => {
                 tracing::error!("{}", Error::LongerLog(from));
-                objectors.insert(from, Objection::LongerLog);
+                objectors.insert(from, Objection::LongerLog(None));
                 true
             }
+            _ => false,
+        });
+    }
+
+    /// Where this node's log ends.
+    pub fn log_end(&self) -> Option<LogId> {
+        let store = self.store.lock().clone()?;
+        store.contents().last_log_id()
+    }
+
+    /// Notes where an objector's log ends.
+    pub fn note_log_end(&self, node: SocketAddr, last: LogId) {
+        let told = Objection::LongerLog(Some(last));
+        self.objectors.send_if_modified(|objectors| match objectors.get_mut(&node) {
+            Some(known @ Objection::LongerLog(_)) => std::mem::replace(known, told) != told,
             _ => false,
         });
     }

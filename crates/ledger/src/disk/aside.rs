@@ -38,16 +38,16 @@ pub fn supersede(dir: &Path, store: &Store) -> io::Result<()> {
     if has_log { set_aside(dir, SUPERSEDED) } else { fs::remove_file(dir.join(FILE)) }
 }
 
-/// Replaces a closed file that has no log by the latest log that the `current` lineage, or one before it, has
-/// [superseded](supersede). False if there is none. Blocks.
+/// Replaces a closed file that has no log by the latest [superseded](supersede) log of the `current` lineage or an earlier
+/// one. It is of the current one if the node has followed a recovery and turned back. False if there is none. Blocks.
 pub fn take_back(dir: &Path, current: Lineage) -> io::Result<bool> {
     let mut latest = None;
     for file in fs::read_dir(dir)? {
         let file = file?;
         if file.file_name().to_string_lossy().starts_with(SUPERSEDED) {
             let (_, contents) = load(&file.path(), &Pulse::default())?;
-            let is_earlier = |it: &Lineage| it.cluster() == current.cluster() && *it < current;
-            let place = contents.directory.lineage.filter(is_earlier).zip(contents.last_log_id());
+            let is_known = |it: &Lineage| it.cluster() == current.cluster() && *it <= current;
+            let place = contents.directory.lineage.filter(is_known).zip(contents.last_log_id());
             latest = latest.max(place.zip(Some(file.path())));
         }
     }

@@ -50,8 +50,8 @@ pub type Objectors = BTreeMap<SocketAddr, Objection>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Objection {
-    /// The node has results that the recovery lacks.
-    LongerLog,
+    /// The node has results that the recovery lacks. Its log ends at this entry, if it has said so.
+    LongerLog(Option<LogId>),
     /// It may have some, but runs an earlier release, which cannot read the recovery.
     Unread,
 }
@@ -432,7 +432,7 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             // Format 20 kept only one. The rows come in order, so the next replaces it.
             "objector" => {
                 let objector: Option<SocketAddr> = parse(value.value())?;
-                contents.objectors.extend(objector.zip(Some(Objection::LongerLog)));
+                contents.objectors.extend(objector.zip(Some(Objection::LongerLog(None))));
             }
             "objectors" => contents.objectors = parse(value.value())?,
             "refused" => contents.refused = Some(parse(value.value())?),
