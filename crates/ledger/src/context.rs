@@ -85,6 +85,8 @@ pub struct Context {
     pub disk: DiskId,
     pub dir: PathBuf,
     pub has_a_new_folder: bool,
+    /// Whether the ledger's file is closed, and its disk was full when it was last tried.
+    pub lacks_room: AtomicBool,
     /// The index at which the folder's log ended when the node started.
     pub end_at_start: Option<u64>,
     /// The cluster that the node's key names. A cluster of one has no key.
@@ -135,6 +137,7 @@ impl Context {
             disk: folder.disk(),
             dir: folder.dir().to_owned(),
             has_a_new_folder: folder.is_new,
+            lacks_room: AtomicBool::new(folder.lacks_room),
             end_at_start: folder.store.as_ref().and_then(|store| Some(store.contents().last_log_id()?.index)),
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),

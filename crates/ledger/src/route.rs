@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -196,13 +197,18 @@ impl Router {
         if let Some(refusal) = self.context.recent_refusal() {
             return refusal;
         }
+        let full_disk = self.context.lacks_room.load(Relaxed).then_some(Error::NoRoomForLedger);
         if self.context.directory.borrow().lineage.is_none() {
-            return Error::Unfounded;
+            return full_disk.unwrap_or(Error::Unfounded);
         }
         let own = self.context.held_up.lock().clone();
         let heard = self.guess.lock().held_up.clone();
         let heard = heard.filter(|(_, when)| when.elapsed() < self.context.config.failure_timeout * 2);
-        own.or(heard.map(|(why, _)| why)).unwrap_or(Error::Unavailable)
+        match own.or(heard.map(|(why, _)| why)).unwrap_or(Error::Unavailable) {
+            // A file that cannot be written passes for an empty one at the gate.
+            why @ (Error::Unavailable | Error::TooFewLogs) => full_disk.unwrap_or(why),
+            why => why,
+        }
     }
 
     async fn try_once(&self, request: &Request, limit: Duration) -> Option<Outcome> {

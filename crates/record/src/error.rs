@@ -169,8 +169,8 @@ pub enum Error {
     FirstVotersAwaited(Vec<SocketAddr>),
     /// As [`Self::Unavailable`]: all the voters that a node knows of have answered, and their disks are not enough.
     #[error(
-        "too few voters have a log with all that was saved, since their disks are empty or old; start the cluster's \
-         other nodes, or put the right disks back; if those are gone for good, {RECOVER}"
+        "too few voters have a log with all that was saved, since their disks are empty, old or full; start the \
+         cluster's other nodes, make room on full disks, or put the right ones back; if those are gone for good, {RECOVER}"
     )]
     TooFewLogs,
     /// The caller has opened too many uploads in parts.
@@ -230,6 +230,12 @@ pub enum Error {
         .0.code()
     )]
     WasRefused(Refusal),
+    /// As [`Self::Unavailable`], on a node that has no room to write its ledger's file. It never travels between nodes.
+    #[error(
+        "the cluster has no quorum, and this node's disk is too full for its ledger; free a few MiB on each full disk, and \
+         keep every node's folder (see docs/operations.md)"
+    )]
+    NoRoomForLedger,
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -295,7 +301,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
-            Self::Unfounded | Self::NoBackup(_) | Self::DisksFull => "unavailable",
+            Self::Unfounded | Self::NoBackup(_) | Self::DisksFull | Self::NoRoomForLedger => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"
@@ -326,6 +332,7 @@ impl Error {
                 | Self::LongerLog(_)
                 | Self::TooFewLogs
                 | Self::Refused { .. }
+                | Self::NoRoomForLedger
         )
     }
 

@@ -11,6 +11,7 @@ use tokio::task::spawn_blocking;
 
 use super::aside::set_aside_if_truncated;
 use super::founding::{begin_history, offline, replay, restart_history};
+use super::reserve::is_lack_of_room;
 use super::store::{FILE, Store};
 use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 
@@ -26,6 +27,8 @@ const HALTED: &str = "second-cluster";
 pub struct Folder {
     dir: PathBuf,
     pub(crate) is_new: bool,
+    /// Whether a full disk has kept the ledger's file from being opened.
+    pub(crate) lacks_room: bool,
     cluster: Option<ClusterId>,
     /// A member whose disk is full or failing starts without one.
     pub(crate) store: Option<Store>,
@@ -41,7 +44,9 @@ impl Folder {
             decide(launch, &without_a_ledger(dir)).map_err(io::Error::other)?;
         }
         set_aside_if_truncated(dir);
-        let (holding, store) = match open_store(dir, is_new).await {
+        let opened = open_store(dir, is_new).await;
+        let lacks_room = opened.as_ref().is_err_and(is_lack_of_room);
+        let (holding, store) = match opened {
             Ok(store) => (holding(dir, &store), Some(store)),
             Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
                 return Err(error);
@@ -49,7 +54,7 @@ impl Folder {
             Err(error) => (Holding::Unreadable(error.to_string()), None),
         };
         let cluster = close_if_refused(launch, &holding, store.as_ref()).await?;
-        Ok(Self { dir: dir.to_owned(), is_new, cluster, store })
+        Ok(Self { dir: dir.to_owned(), is_new, lacks_room, cluster, store })
     }
 
     /// The cluster whose member the node is, or `None` if it is a cluster of one.

@@ -30,6 +30,7 @@ use crate::directory::{Directory, Lineage};
 use crate::disk::aside;
 use crate::disk::folder::{self, Folder};
 use crate::disk::machine::Machine;
+use crate::disk::reserve::is_lack_of_room;
 use crate::disk::store::{Store, Write};
 use crate::leader;
 use crate::raft::{self, Vote};
@@ -151,7 +152,9 @@ async fn keep(context: Arc<Context>, mut opened: Option<Store>) {
             return;
         }
         let is_new = context.has_a_new_folder && !context.has_read_folder.load(Ordering::Acquire);
-        opened = folder::reopen(&context.dir, context.cluster, context.address, is_new).await.ok();
+        let reopened = folder::reopen(&context.dir, context.cluster, context.address, is_new).await;
+        context.lacks_room.store(reopened.as_ref().is_err_and(is_lack_of_room), Ordering::Relaxed);
+        opened = reopened.ok();
     }
 }
 
@@ -162,6 +165,7 @@ async fn stand_up(context: &Context, store: &Store) {
         drop(timeout(context.config.failure_timeout, voter.raft.shutdown()).await);
     }
     store.close().await;
+    context.lacks_room.store(store.is_full(), Ordering::Relaxed);
 }
 
 /// Returns the directory that this node's recovery is to go on under, once it can [outbid](crate::dissent::Dissent::outbid) a rival.
