@@ -197,7 +197,9 @@ impl Router {
         if let Some(refusal) = self.context.recent_refusal() {
             return refusal;
         }
-        let full_disk = self.context.lacks_room.load(Relaxed).then_some(Error::NoRoomForLedger);
+        let is_full = self.context.store.lock().as_ref().map(|store| store.is_full());
+        let full_disk =
+            is_full.unwrap_or(self.context.lacks_room.load(Relaxed)).then_some(Error::NoRoomForLedger);
         if self.context.directory.borrow().lineage.is_none() {
             return full_disk.unwrap_or(Error::Unfounded);
         }

@@ -188,6 +188,9 @@ impl Store {
         let (path, pulse) = (dir.join(FILE), Pulse::default());
         // A file that could not be made, as on a full disk, must not pass for a damaged one later.
         let create = || {
+            if !path.is_symlink() && !path.exists() {
+                return create_whole(dir, &pulse);
+            }
             load(&path, &pulse).inspect_err(|error| {
                 if is_lack_of_room(error) {
                     drop(fs::remove_file(&path));
@@ -326,6 +329,17 @@ fn closed() -> io::Error {
 pub(super) fn database_in(file: CheckedFile) -> Result<Database, redb::Error> {
     // A bit that flipped in a cached page would be written out under a fresh checksum.
     Ok(Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create_with_backend(file)?)
+}
+
+/// Names a new file only once it can be read, so that a node which is killed meanwhile leaves none that seems damaged.
+fn create_whole(dir: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
+    let draft = tempfile::NamedTempFile::with_prefix_in("ledger.part.", dir)?.into_temp_path();
+    let loaded = load(&draft, pulse)?;
+    match draft.persist_noclobber(dir.join(FILE)) {
+        Ok(()) => Ok(loaded),
+        // Another node has been quicker, or the file system cannot rename so.
+        Err(_) => load(&dir.join(FILE), pulse),
+    }
 }
 
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
