@@ -112,6 +112,8 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A refusal that was not recorded was given as final](bug-unrecorded-refusals.md)
 - [After an hour, a full replacement was ready without a file's second copy](bug-ready-after-an-hour.md)
 - [A failed first start made a new folder pass for a kept one](bug-failed-first-start.md)
+- [A killed first start spoilt a cluster of one](bug-killed-first-start.md)
+- [Full disks stop a cluster that has no reserve](bug-full-disks-without-a-reserve.md)
 - [An accepted map failed, a download ended short, and other suspicions about files](bug-suspicions-about-files.md)
 - [A cluster that had just grown said that all was saved twice](bug-saved-twice-too-soon.md)
 - [Handing over many datasets took quadratic time](bug-many-fetches.md)

@@ -5,8 +5,6 @@ Each comes from reading or from one sighting, by independent testing or review o
 | Lead | How it is known |
 |---|---|
 | Rival recoveries are ordered by their machines' clocks, so a wrong clock can cost one more `cholla recover` | reading |
-| A voter that is sent a snapshot does not wait for room | reading |
-| Disks that 555d46dc has filled stop the cluster when it is upgraded, or only restarted | seen |
 | `cholla up` without its `ports.json` had not formed after 18 s | seen once |
 | At a load of 180 to 300, an evaluation of 3 s waited 99 s behind a run that was 16% done | seen once; another waited 136 s |
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
