@@ -12,14 +12,20 @@ from verdict import verdict
 
 isolate()
 
+
+def other_refusal(node):
+    """At first a node may rightly say that it awaits the others."""
+    for _ in range(4):
+        answer = patiently(lambda: nodes.request("GET", f"{dataset}/content", node=node), 10)
+        if isinstance(answer, str) or "disk is too full" in str(answer):
+            return None
+    return str(answer)
+
+
 with started_without_room() as (nodes, dataset):
-    answers = [patiently(lambda node=node: nodes.request("GET", f"{dataset}/content", node=node), 10) for node in ALL]
+    refusal = next(filter(None, map(other_refusal, ALL)), None)
     for node in ALL:
         os.truncate(other := nodes.data(node) / "other", other.stat().st_size - (1 << 20))
     assert isinstance(deleted := patiently(lambda: nodes.request("DELETE", dataset), 60), dict), deleted
 
-refusals = [str(answer) for answer in answers if not isinstance(answer, str)]
-verdict(
-    any("disk is too full" not in refusal for refusal in refusals),
-    f"the refusals are {refusals}; right is that each names full disks",
-)
+verdict(bool(refusal), f"a refusal that names no full disk: {refusal}; right is none")
