@@ -47,11 +47,14 @@ impl Warning {
 struct Greeting {
     from: SocketAddr,
     directory: Directory,
-    /// The recovery that the sender refuses.
+    /// The recovery that the sender refuses, or else its own, if an objection has stopped that.
     refused: Option<Lineage>,
     /// In an answer: the sender has a leader, and has not followed the caller into its recovery.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     works_on: bool,
+    /// In an answer to a new recovery: the sender has not been able to open its file, which may have a longer log.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    cannot_compare: bool,
 }
 
 /// A node that has offered its log to the gate.
@@ -121,8 +124,6 @@ pub struct Context {
     pub dissent: Dissent,
     /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
-    /// When a node last could not read this one's new recovery.
-    unread: Mutex<Option<Instant>>,
     stranger: Warning,
     pub stop: CancellationToken,
 }
@@ -156,7 +157,6 @@ impl Context {
             health: Mutex::default(),
             dissent: Dissent::default(),
             refusal: Mutex::default(),
-            unread: Mutex::default(),
             stranger: Warning::default(),
             stop: CancellationToken::new(),
         }
@@ -172,7 +172,8 @@ impl Context {
 
     fn greeting(&self) -> Greeting {
         let directory = self.directory.borrow().clone();
-        Greeting { from: self.address, directory, refused: self.dissent.refused(), works_on: false }
+        let refused = self.dissent.refused().or_else(|| self.dissent.stopped_here());
+        Greeting { from: self.address, directory, refused, works_on: false, cannot_compare: false }
     }
 
     /// Whether a leader has lately answered this node's heartbeat.
@@ -182,17 +183,30 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
+        self.dissent.note_stop(&theirs.directory, theirs.refused);
         let contested = self.dissent.note_contest(&theirs.directory, theirs.refused);
-        if theirs.works_on || contested.is_some_and(|recovery| self.has_only_heard_of(recovery)) {
+        if theirs.works_on || contested.is_some_and(|recovery| self.is_free_to_leave(recovery)) {
             self.turn_back_to(&theirs.directory);
         } else if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
             && !self.leaves_it_to_the_voters(&theirs.directory)
+            && !self.stays_out_of_a_stopped_recovery(&theirs.directory)
             && !self.dissent.is_contested(&theirs.directory, self.config.failure_timeout)
         {
             self.learn(&theirs.directory);
         }
         self.dissent.hear(&self.directory, theirs.from, theirs.directory.lineage, theirs.refused);
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
+    }
+
+    /// A node that has no more than our recovery may not have joined it yet, since it stays out of one that is stopped.
+    fn note_answer(&self, dialled: SocketAddr, theirs: &Greeting) {
+        if self.dissent.objectors().is_empty() || theirs.cannot_compare {
+            return;
+        }
+        let ours = self.directory.borrow().clone();
+        let has_no_more = theirs.directory.lineage == ours.lineage
+            || (theirs.refused.is_none() && theirs.directory.gives_way_to(&ours));
+        self.dissent.note_read(dialled, has_no_more && theirs.from == dialled);
     }
 
     /// A node without a vote does not leave a living leader for a recovery that the leader may yet stop, or for a rival.
@@ -206,11 +220,18 @@ impl Context {
             && ours.lineage.zip(theirs.lineage).is_some_and(is_in_doubt)
     }
 
-    /// Whether this node is in a recovery by hearsay alone: it started without a log, and has none.
-    /// The cluster that refuses that recovery may need this node before it can have a leader.
-    fn has_only_heard_of(&self, recovery: Lineage) -> bool {
+    /// A node of a history that has had a leader may be needed there. One of a rival recovery gives way, and so waits too.
+    fn stays_out_of_a_stopped_recovery(&self, theirs: &Directory) -> bool {
+        let is_stopped = self.dissent.is_stopped(theirs.lineage, self.config.failure_timeout);
+        let ours = self.directory.borrow();
+        is_stopped && theirs.is_unused() && ours.lineage.is_some() && !ours.is_unused()
+    }
+
+    /// Whether this node is in a recovery that cannot have relied on it. It has no log, and either started without one or knows
+    /// that the recovery is stopped. The cluster that refuses that recovery may need this node before it can have a leader.
+    fn is_free_to_leave(&self, recovery: Lineage) -> bool {
         let store = self.store.lock().clone();
-        self.end_at_start.is_none()
+        (self.end_at_start.is_none() || self.dissent.is_stopped(Some(recovery), self.config.failure_timeout))
             && store.is_some_and(|store| store.contents().last_log_id().is_none())
             && self.directory.borrow().lineage == Some(recovery)
     }
@@ -271,13 +292,12 @@ impl Context {
             }
         })?;
         if reply.is_empty() && self.directory.borrow().is_a_new_recovery() {
-            *self.unread.lock() = Some(Instant::now());
-            let why = "it cannot read this recovery; if it runs an earlier release, upgrade it".into();
-            self.note_refusal(crate::Error::Refused { node: to, why });
+            self.dissent.note_unread(to);
         }
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         let answer = self.meet(&theirs).then_some(answer).flatten();
+        self.note_answer(to, &theirs);
         if theirs.from != to && (!to_a_seed || self.could_count_as_a_vote(to, service)) {
             if self.stranger.is_due() {
                 tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");
@@ -298,11 +318,6 @@ impl Context {
         let is_voter = self.directory.borrow().voters.contains(&dialled);
         let store = self.store.lock().clone();
         matches!(service, Service::Raft | Service::Snapshots) || is_voter || store.is_some_and(is_in_log)
-    }
-
-    /// Whether a node of an earlier release is about, which cannot object to this recovery even if its log is longer.
-    pub fn is_recovery_unread(&self) -> bool {
-        self.unread.lock().is_some_and(|at| at.elapsed() < self.config.failure_timeout)
     }
 
     pub fn note_refusal(&self, refusal: crate::Error) {
@@ -348,10 +363,11 @@ impl Context {
         self.endpoint.serve(service as u8, move |_, request| {
             let context = context.upgrade().filter(|context| !context.stop.is_cancelled());
             async move {
-                let (Some(context), Ok((theirs, question))) = (context, decode::<(Greeting, Q)>(&request))
-                else {
-                    return Bytes::new();
-                };
+                // An empty reply would say that this node, which is stopping, cannot read the call.
+                let Some(context) = context else { return encode(&()) };
+                let Ok((theirs, question)) = decode::<(Greeting, Q)>(&request) else { return Bytes::new() };
+                let cannot_compare =
+                    theirs.directory.is_a_new_recovery() && !context.has_read_folder.load(Ordering::Acquire);
                 let is_welcome = context.meet(&theirs);
                 if !is_welcome && theirs.refused.is_none() && context.would_replace(&theirs.directory) {
                     let (context, caller) = (context.clone(), theirs.from);
@@ -361,7 +377,7 @@ impl Context {
                 }
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
-                let mut ours = context.greeting();
+                let mut ours = Greeting { cannot_compare, ..context.greeting() };
                 ours.works_on = ours.directory.gives_way_to(&theirs.directory) && context.is_led();
                 let unchanged = lineage.is_none() || lineage == ours.directory.lineage;
                 encode(&(ours, answer.filter(|_| unchanged)))

@@ -3,6 +3,8 @@
 //! `cholla recover` sees one disk, and another survivor may have more. That one keeps its log, and says so in every
 //! greeting. If the recovery has had no leader yet, its node gives up its seat, so that the operator can recover from
 //! the longer log instead and lose nothing. See `journal/bug-recovery-from-a-lagging-disk.md`.
+//!
+//! An objection never lapses with time, since its node may only be restarting or cut off.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -13,8 +15,11 @@ use tokio::sync::watch;
 
 use crate::Error;
 use crate::directory::{Directory, Lineage};
-use crate::disk::store::{Contents, Store};
+use crate::disk::store::{Contents, Objection, Objectors, Store};
 use crate::raft::Entry;
+
+const UNREAD: &str = "it cannot read this recovery, and may have results that the recovery lacks; upgrade it and start it \
+    or, if it is gone for good, stop the recovered node and run `cholla recover` on it again";
 
 #[derive(Default)]
 pub struct Dissent {
@@ -24,8 +29,10 @@ pub struct Dissent {
     refused: Mutex<Option<Directory>>,
     /// The recovery that a node of a used history was last heard to refuse, and when.
     contested: Mutex<Option<(Lineage, Instant)>>,
-    /// The node that refuses this one's.
-    objector: watch::Sender<Option<SocketAddr>>,
+    /// The recovery whose own node was last heard to be stopped by an objection, and when.
+    stopped: Mutex<Option<(Lineage, Instant)>>,
+    /// The nodes that hold up this one's.
+    objectors: watch::Sender<Objectors>,
 }
 
 impl Dissent {
@@ -43,36 +50,56 @@ impl Dissent {
     pub fn outbid(&self, ours: &Directory) -> Option<Directory> {
         let theirs = self.refused.lock().clone()?;
         let (own, rival) = ours.lineage.zip(theirs.lineage)?;
-        (ours.is_unused() && theirs.is_unused() && own.kept_more_than(rival) && self.objector().is_none())
+        (ours.is_unused() && theirs.is_unused() && own.kept_more_than(rival) && self.objectors().is_empty())
             .then(|| Directory { lineage: Some(own.replacing(rival)), ..ours.clone() })
     }
 
-    pub fn objector(&self) -> Option<SocketAddr> {
-        *self.objector.borrow()
+    pub fn objectors(&self) -> Objectors {
+        self.objectors.borrow().clone()
     }
 
-    /// Takes up an objection that was made before the node's start.
-    pub fn recall(&self, objector: Option<SocketAddr>) {
-        self.objector.send_replace(objector);
+    pub fn watch_objectors(&self) -> watch::Receiver<Objectors> {
+        self.objectors.subscribe()
     }
 
-    /// Why no leader answers, if this is why.
-    pub fn outage(&self, me: SocketAddr) -> Option<Error> {
-        self.objector.borrow().or(self.refused().map(|_| me)).map(Error::LongerLog)
+    fn objector(&self, objection: Objection) -> Option<SocketAddr> {
+        self.objectors.borrow().iter().find(|(_, it)| **it == objection).map(|(&node, _)| node)
+    }
+
+    /// Takes up the objections that were made before the node's start.
+    pub fn recall(&self, remembered: Objectors) {
+        self.objectors.send_modify(|objectors| objectors.extend(remembered));
+    }
+
+    /// Why no leader answers this node, of the lineage `ours`, which would `otherwise` give that reason.
+    pub fn outage(&self, me: SocketAddr, ours: Option<Lineage>, otherwise: Error) -> Error {
+        if let Some(node) = self.objector(Objection::LongerLog) {
+            return Error::LongerLog(node);
+        }
+        if let Some(node) = self.objector(Objection::Unread) {
+            return Error::Refused { node, why: UNREAD.into() };
+        }
+        match &*self.refused.lock() {
+            Some(recovery) if can_be_stopped(recovery, ours) => {
+                Error::LogKept { node: me, outage: otherwise.to_string() }
+            }
+            Some(_) => Error::LongerLog(me),
+            None => otherwise,
+        }
     }
 
     /// For a node that has taken up another history.
     pub fn forget(&self) {
         self.refused.lock().take();
-        self.objector.send_replace(None);
+        self.objectors.send_replace(Objectors::new());
     }
 
     pub async fn until_opposed(&self) {
-        drop(self.objector.subscribe().wait_for(Option::is_some).await);
+        drop(self.objectors.subscribe().wait_for(|objectors| !objectors.is_empty()).await);
     }
 
     pub async fn until_unopposed(&self) {
-        drop(self.objector.subscribe().wait_for(Option::is_none).await);
+        drop(self.objectors.subscribe().wait_for(Objectors::is_empty).await);
     }
 
     /// Stands up for the log of a store that has just been opened, and is of the `remembered` lineage.
@@ -96,7 +123,12 @@ impl Dissent {
         }
         let before = self.refused.lock().replace(theirs.clone());
         if before.and_then(|recovery| recovery.lineage) != theirs.lineage {
-            tracing::error!(recovered_by = ?theirs.voters, "{}", Error::LongerLog(me));
+            let outage = "a recovery is refused".into();
+            let advice = match can_be_stopped(theirs, ours.lineage) {
+                true => Error::LogKept { node: me, outage },
+                false => Error::LongerLog(me),
+            };
+            tracing::error!(recovered_by = ?theirs.voters, "{advice}");
         }
         true
     }
@@ -116,7 +148,29 @@ impl Dissent {
         recovery.is_unused() && self.contested.lock().is_some_and(is_fresh)
     }
 
-    /// Takes in what the node at `from` refuses. Its objection stands until it has joined, or has lost its log.
+    /// This node's own recovery, if a longer log has stopped it before it could hand its log to any other node.
+    pub fn stopped_here(&self) -> Option<Lineage> {
+        self.objector(Objection::LongerLog)?;
+        let store = self.store.lock().clone()?;
+        let contents = store.contents();
+        let last = contents.last_log_id()?;
+        contents.directory.lineage.filter(|recovery| last.index == recovery.first_index())
+    }
+
+    /// Takes note if another node has named its own recovery as `refused`, which says that it is [stopped](Self::stopped_here).
+    pub fn note_stop(&self, theirs: &Directory, refused: Option<Lineage>) {
+        if let Some(recovery) = refused.filter(|_| refused == theirs.lineage) {
+            *self.stopped.lock() = Some((recovery, Instant::now()));
+        }
+    }
+
+    /// Whether a recovery's own node has said `within` this time that it is stopped. After an objection ends, that node
+    /// listens for a failure timeout. So for that long the recovery is known to have taken no work.
+    pub fn is_stopped(&self, recovery: Option<Lineage>, within: Duration) -> bool {
+        self.stopped.lock().is_some_and(|(stopped, at)| Some(stopped) == recovery && at.elapsed() < within)
+    }
+
+    /// Takes in what the node at `from` refuses. Its objection stands until [its answer](Self::note_read) withdraws it.
     pub fn hear(
         &self,
         directory: &watch::Sender<Directory>,
@@ -129,17 +183,33 @@ impl Dissent {
         // Until a recovery has had a leader, only the node that it was made on has a log, and only that one can be elected.
         let has_log = || store.is_some_and(|store| store.contents().last_log_id().is_some());
         let can_stop = ours.is_unused() && !has_worked_since(theirs, ours.lineage) && has_log();
-        let objects = refused.is_some() && refused == ours.lineage;
-        self.objector.send_if_modified(|objector| match *objector {
-            None if objects && can_stop => {
+        let objects = refused.is_some() && refused == ours.lineage && refused != theirs;
+        self.objectors.send_if_modified(|objectors| match objectors.get(&from) {
+            _ if !ours.is_unused() => !std::mem::take(objectors).is_empty(),
+            None | Some(Objection::Unread) if objects && can_stop => {
                 tracing::error!("{}", Error::LongerLog(from));
-                objector.replace(from).is_none()
+                objectors.insert(from, Objection::LongerLog);
+                true
             }
-            Some(node) if node == from && (theirs.is_none() || theirs == ours.lineage) => {
-                objector.take().is_some()
-            }
-            Some(_) if !ours.is_unused() => objector.take().is_some(),
             _ => false,
+        });
+    }
+
+    /// Notes that a node could not read this one's new recovery. It could not have objected either, however long its log.
+    pub fn note_unread(&self, node: SocketAddr) {
+        self.objectors.send_if_modified(|objectors| {
+            let is_new = !objectors.contains_key(&node);
+            objectors.entry(node).or_insert(Objection::Unread);
+            is_new
+        });
+    }
+
+    /// Notes that a node has answered, and so has compared its log with this one's recovery. [Hear](Self::hear) it first.
+    /// It withdraws any objection if it `has_no_more`.
+    pub fn note_read(&self, node: SocketAddr, has_no_more: bool) {
+        self.objectors.send_if_modified(|objectors| {
+            (has_no_more || objectors.get(&node) == Some(&Objection::Unread))
+                && objectors.remove(&node).is_some()
         });
     }
 }
@@ -149,11 +219,15 @@ fn has_worked_since(survivor: Option<Lineage>, recovery: Option<Lineage>) -> boo
     survivor.zip(recovery).is_some_and(|(old, new)| new.recoveries() > old.recoveries() + 1)
 }
 
+/// Whether no work has gone on under this recovery, or any other since the `survivor`'s history.
+fn can_be_stopped(recovery: &Directory, survivor: Option<Lineage>) -> bool {
+    recovery.is_unused() && !has_worked_since(survivor, recovery.lineage)
+}
+
 /// Until the recovery has had a leader, a refusal costs nothing, so an entry that may have been acknowledged is reason enough.
 /// After that, only one that is known to be committed is.
 fn has_more(contents: &Contents, ours: &Directory, theirs: &Directory) -> bool {
-    let is_unused = theirs.is_unused() && !has_worked_since(ours.lineage, theirs.lineage);
-    let known = if is_unused { u64::MAX } else { ours.witnessed };
+    let known = if can_be_stopped(theirs, ours.lineage) { u64::MAX } else { ours.witnessed };
     let acknowledges =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
     let logged = contents.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);
