@@ -4,8 +4,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 
 | Lead | How it is known |
 |---|---|
-| A voter that is sent a snapshot does not wait for room | reading |
-| Disks that 555d46dc has filled stop the cluster when it is upgraded, or only restarted | seen |
+| A loan's result file may outlive the loan, if a fit without a loan records the same result and is then cancelled (`note_loan`). Its owner can still delete it | reading |
 | At a load of 180 to 300, an evaluation of 3 s waited 99 s behind a run that was 16% done | seen once; another waited 136 s |
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
 | A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
