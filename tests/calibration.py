@@ -3,12 +3,16 @@
     .venv/bin/python tests/calibration.py inference --datasets 100 --seed 1000 [WORD...]
     .venv/bin/python tests/calibration.py peaks --datasets 300
     .venv/bin/python tests/calibration.py screening --datasets 100
+    .venv/bin/python tests/calibration.py sensors --datasets 100
+    .venv/bin/python tests/calibration.py anova --datasets 100
 
 Each study counts events over its datasets, and prints a line of totals for each of its scenes.
 `test_calibration.py` is the quick form.
 """
 
 import argparse
+import os
+import subprocess
 import tempfile
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +24,7 @@ import numpy as np
 import pandas as pd
 from cluster import Cluster, wait_until
 from dense_effects import correlation
+from r_package import r_library
 from regression import open_fit
 
 FIELD = {"variance": 0.25, "range": 0.08, "smoothness": 0.5, "nugget": 0.05}
@@ -197,10 +202,112 @@ def screening(cluster, rng, shape):
     }
 
 
+@dataclass
+class Sensors:
+    """A network whose first sensors are off in all their rows. Its field has a standard deviation of 10."""
+
+    count: int
+    faulty: int
+    shift: float = 200
+    mountains: int = 0
+    """So many of the first sensors stand far above the others. The height is then in the mean."""
+    is_fitted: bool = False
+
+
+SENSORS = {
+    **{f"{faulty}_of_{high}_mountains": Sensors(20, faulty, mountains=high) for faulty in (0, 1) for high in (2, 3, 5)},
+    "1_of_3_mountains_fitted": Sensors(20, 1, mountains=3, is_fitted=True),
+    **{f"2_of_14_by_{shift}_fitted": Sensors(14, 2, shift, is_fitted=True) for shift in (60, 100, 1000)},
+    "0_of_14_fitted": Sensors(14, 0, is_fitted=True),
+}
+
+
+def sensors(cluster, rng, scene):
+    """A sensor that is off in all its rows should be flagged, and no other."""
+    truth = {"variance": 100, "range": 0.3, "smoothness": 0.5, "nugget": 9, "time_range": 3, "static_variance": 20}
+    truth |= {"drift_variance": 5, "drift_range": 10, "effect_variance": 6}
+    table, options = drawn(rng, Scene(truth, "", {"covariance": "network"}, scene.count, 30))
+    heights = np.r_[rng.uniform(1000, 2500, scene.mountains), rng.uniform(0, 50, scene.count - scene.mountains)]
+    if scene.mountains:
+        table["height"], options["mean"] = heights[table.group], {"covariates": ["height"]}
+        table["value"] += 0.05 * table.height
+    table["value"] += scene.shift * (table.group < scene.faulty)
+    point = fitted(cluster, table, **options)["parameters"] if scene.is_fitted else truth
+    fit = open_fit(cluster, table)
+    evaluation, found = maps.run(cluster, fit, point, screen=4, **options)
+    cluster.request("DELETE", f"/v1/fits/{fit}")
+    shares = (found["flagged"].to_numpy() > 0).reshape(scene.count, -1).mean(axis=1)
+    is_unjust = any(shares[scene.faulty :] > 0.1)
+    return {
+        "faulty_missed": any(shares[: scene.faulty] < 0.9),
+        "sound_flagged": is_unjust,
+        "and_no_warning": is_unjust and "warnings" not in evaluation["prediction"],
+    }
+
+
+@dataclass
+class Factor:
+    """A factor of 20 days or 20 stations, in a `spacetime` field with a variance of 1."""
+
+    of_days: bool
+    range: float
+    time_range: float
+    nugget: float = 0.25
+    effect: float = 0
+    """It is added to every other level."""
+    arguments: str = "fixed = c(smoothness = 0.5)"
+    rows: int = 8
+    """Of each level."""
+
+
+SITES_EFFECTS = {
+    "fixed": "fixed = c(smoothness = 0.5, effect_variance = 0)",
+    "named": "fixed = c(smoothness = 0.5), effects = ~station",
+    "none": "fixed = c(smoothness = 0.5), effects = 'none'",
+    "none_known_time_range": "fixed = c(smoothness = 0.5, time_range = time_range), effects = 'none'",
+}
+FACTORS = {
+    "days_wide": Factor(True, 3, 0.3, 1),
+    "days_middling": Factor(True, 0.5, 0.2, 1),
+    "days_short": Factor(True, 0.05, 5),
+    "days_effect": Factor(True, 0.05, 5, effect=1.5),
+    **{
+        f"stations_{field}_{name}": Factor(False, 0.05, lasts, effect=effect, arguments=arguments)
+        for field, lasts, effect in [("lasting", 30, 0), ("middling", 4, 0), ("brief", 0.5, 0), ("effect", 0.5, 1.5)]
+        for name, arguments in SITES_EFFECTS.items()
+    },
+    **{
+        f"month_{field}": Factor(False, 0.05, lasts, effect=effect, arguments=SITES_EFFECTS["none"], rows=30)
+        for field, lasts, effect in [("lasting", 100, 0), ("brief", 1, 0), ("effect", 1, 1.5)]
+    },
+}
+
+
+def anova(cluster, rng, scene):
+    """R's test of a factor without an effect should have a p-value under any level at most that often."""
+    count = 20 * scene.rows
+    level, place = np.divmod(np.arange(count), scene.rows)
+    station, time = (np.arange(count), level) if scene.of_days else (level, place)
+    table = pd.DataFrame(rng.random((count, 2))[station], columns=["x", "y"]).assign(time=time)
+    truth = {"variance": 1, "range": scene.range, "smoothness": 0.5, "time_range": scene.time_range}
+    sigma = dense_models.between(table, table, truth, correlation=correlation).astype(float)
+    values = np.linalg.cholesky(sigma + scene.nugget * np.eye(count)) @ rng.standard_normal(count)
+    table = table.assign(station=station, level=level, value=values + scene.effect * (level % 2))
+    script = f"""options(warn = -1); time_range <- {scene.time_range}; rows <- read.csv(file("stdin"))
+        fit <- cholla::cholla(value ~ factor(level), rows, covariance = "spacetime", {scene.arguments})
+        cat(anova(fit)[1, 3]); cholla::cholla_delete(fit)"""
+    variables = os.environ | {"R_LIBS": r_library(), "CHOLLA_SERVER": cluster.urls[0], "CHOLLA_TOKEN": cluster.token}
+    text = subprocess.check_output(["Rscript", "-e", script], input=table.to_csv(index=False), env=variables, text=True)
+    p = float(text.replace("NA", "nan"))
+    return {"withheld": np.isnan(p)} | {f"under_{level}": p < level for level in (0.05, 0.01, 0.001, 1e-05)}
+
+
 STUDIES = {
     "inference": (inference, SCENES),
     "peaks": (peaks, {name: name for name in ("network", "separable")}),
     "screening": (screening, {"30x60": (30, 60), "40x365": (40, 365), "100x20": (100, 20)}),
+    "sensors": (sensors, SENSORS),
+    "anova": (anova, FACTORS),
 }
 
 

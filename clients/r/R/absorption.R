@@ -8,9 +8,10 @@ MOST_HALVINGS <- 12
 FEWEST_CELLS <- 8
 # The covariance's parameters are moved by so many standard errors, to see what that does to the errors of the mean.
 BESIDE <- 0.25
-# A range is short if the sites of a level are spread over this many of them, and a longer one lowers the log-likelihood by so much.
+# A range is short if the sites of a level are spread over this many of them, and a longer one is ruled out.
 RANGES_A_LEVEL <- 3
-RULED_OUT <- 2.5
+# A field is ruled out below this p-value, where it lowers the log-likelihood by 2.5.
+RULED_OUT <- 0.0127
 
 mark_of <- function(fit, name) if (name %in% names(fit$spatial$marks)) fit$spatial$columns[[MARKS[[name]]]]
 
@@ -144,25 +145,32 @@ by_reml <- function(fit) once(fit, "by_reml", {
   fit[c("reml", "parameters", "loglik")] <- list(TRUE, unlist(again$parameters) + 0, c(again$loglik, NA)[1])
   moved <- function(parameters) of_mean(run_again(replace(fit, "fixed", list(parameters)), mean = mean))
   fit$beside <- lapply(steps_beside(fit, estimates(again$uncertainty)$covariance), moved)
-  fit$has_short_range <- has_short_range(fit, mean)
+  fit$wide_tail <- wide_field_tail(fit, mean)
+  fit$has_short_range <- fit$wide_tail < RULED_OUT
+  if (may_hide_a_lasting_field(fit)) fit$lasting_tail <- rival_tail(fit, mean, c(time_range = diff(range(mark_of(fit, "time")))))
   fit$memo <- list2env(list(levels = cells(fit)), parent = emptyenv())
   fit
 })
 
-# Whether a spacetime fit by REML rules out a field that reaches across the sites of a level, such as a day. Its estimate
-# alone does not, so it is compared with the best fit of such a field, for which the cluster finds its own start.
-has_short_range <- function(fit, mean) {
+# The p-value of a field that reaches across the sites of a level, such as a day, given a spacetime fit by REML.
+wide_field_tail <- function(fit, mean) {
   known <- names(fit$parameters)
-  if (!"time_range" %in% known || any(c("ratio", "range2") %in% known)) return(FALSE)
+  if (!"time_range" %in% known || any(c("ratio", "range2") %in% known)) return(1)
   far <- spread_within_levels(fit) / sqrt(max(2 * fit$parameters[["smoothness"]], 1))
-  if (RANGES_A_LEVEL * fit$parameters[["range"]] >= far) return(FALSE)
-  if ("range" %in% names(fit$fixed)) return(TRUE)
-  held <- c(fit$parameters[union(names(fit$fixed), "smoothness")], range = far)
+  if (RANGES_A_LEVEL * fit$parameters[["range"]] >= far) return(1)
+  if ("range" %in% names(fit$fixed)) 0 else rival_tail(fit, mean, c(range = far))
+}
+
+# An estimate alone does not rule out this `value` of a parameter. So a fit by REML is compared with the best fit that has
+# it, for which the cluster finds its own start. This is the one-sided p-value.
+rival_tail <- function(fit, mean, value) {
+  held <- c(fit$parameters[names(fit$parameters) %in% c(names(fit$fixed), "smoothness")], value)
   rival <- replace(fit, c("fixed", "parameters"), list(held, held))
   rival <- tryCatch(run_again(rival, mean = mean, standard_errors = FALSE), cholla_error = function(error) {
     if (error$code %in% c("cancelled", "unavailable")) stop(error)
   })
-  isTRUE(rival$converged) && isTRUE(fit$loglik - rival$loglik > RULED_OUT)
+  loss <- if (isTRUE(rival$converged)) fit$loglik - rival$loglik
+  if (isTRUE(loss > 0)) stats::pchisq(2 * loss, 1, lower.tail = FALSE) / 2 else 1
 }
 
 # The standard deviation of a coordinate, in the range's unit, within the levels of the term that leaves it least.

@@ -49,15 +49,32 @@ no_effects_tail <- function(fit, mean, level) {
 
 HIDDEN <- "the mean gives each site its own level, which cannot be told from random effects or a field that lasts"
 
-# Whether a model in time estimates the variance of its sites' effects, though its mean takes up all of them and the
-# columns of `others` do not. The data then say nothing of how far the sites may differ by chance.
-hides_effects <- function(fit, others) {
-  is_estimated <- "effect_variance" %in% setdiff(names(fit$parameters), names(fit$fixed))
-  if (!is_estimated || !"time_range" %in% names(fit$parameters) || !is.null(mark_of(fit, "effects"))) return(FALSE)
+is_estimated <- function(fit, name) name %in% setdiff(names(fit$parameters), names(fit$fixed))
+
+site_labels <- function(fit) do.call(paste, as.data.frame(unname(fit$spatial$sites)))
+
+# Whether the mean gives each of the rows' `labels` its own level, and any columns of `others` do not.
+takes_up <- function(fit, labels, others = NULL) {
   design <- stats::model.matrix(fit)
-  site <- do.call(paste, as.data.frame(unname(fit$spatial$sites)))
-  if (length(unique(site)) > ncol(design)) return(FALSE)
-  indicators <- outer(site, unique(site), "==") + 0
-  takes_all <- function(columns) !ncol(contrasts_beyond(columns, indicators))
+  if (length(unique(labels)) > ncol(design)) return(FALSE)
+  indicators <- outer(labels, unique(labels), "==") + 0
+  takes_all <- function(columns) !is.null(columns) && !ncol(contrasts_beyond(columns, indicators))
   takes_all(design) && !takes_all(others)
 }
+
+# Whether a model in time estimates how far its sites differ by chance, in a way of which the data say nothing once the
+# tested term has taken up the sites' levels.
+hides_effects <- function(fit, others) {
+  if (!"time_range" %in% names(fit$parameters) || !takes_up(fit, site_labels(fit), others)) return(FALSE)
+  effects <- mark_of(fit, "effects")
+  if (is_estimated(fit, "effect_variance") && (is.null(effects) || takes_up(fit, effects, others))) return(TRUE)
+  may_last <- function(range, variance) is_estimated(fit, range) && !isTRUE(fit$fixed[variance] == 0)
+  any(is_estimated(fit, "static_variance"), may_last("drift_range", "drift_variance"), may_last("range2", "variance2")) &&
+    takes_up_what_lasts(fit, others)
+}
+
+# Each replicate has a field of its own.
+takes_up_what_lasts <- function(fit, others) takes_up(fit, paste(site_labels(fit), mark_of(fit, "replicate")), others)
+
+# Only the changes at each site then show whether its level is the field's.
+may_hide_a_lasting_field <- function(fit, others = NULL) is_estimated(fit, "time_range") && takes_up_what_lasts(fit, others)

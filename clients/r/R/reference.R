@@ -29,6 +29,7 @@ UNDECIDED <- "its levels differ, but the data do not rule out a field that is st
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below. There may be a reason
 # why a p-value is `withheld`. `restricted` is the fit by REML, or why it is lacking, and is only evaluated if it is needed.
+# If all this holds only for a short range, `if_wide` is the same for a wide field, which has the p-value `wide_tail`.
 reference <- function(fit, others, restricted = by_reml(fit)) {
   if (fit$df == length(fit$coefficients)) return(list(scale = 1, df = Inf))
   own <- reference_as_fitted(fit, others)
@@ -52,7 +53,18 @@ reference <- function(fit, others, restricted = by_reml(fit)) {
   }
   levels <- Filter(function(level) !isTRUE(level$is_stretched), cells(fit))
   # Rows that are near in time alone share nothing of a field whose range is short.
-  c(against(if (isTRUE(restricted$has_short_range)) levels else cells(fit)), is_bound = length(levels) < length(cells(fit)))
+  wide <- c(against(cells(fit)), is_bound = length(levels) < length(cells(fit)))
+  if (!isTRUE(restricted$has_short_range)) return(wide)
+  c(against(levels), list(is_bound = wide$is_bound, if_wide = wide, wide_tail = min(restricted$wide_tail, RULED_OUT)))
+}
+
+# The same for a p-value, which is no less than any `lasting_tail`: that of a field which could give the sites any levels.
+reference_of_test <- function(fit, others, restricted = by_reml(fit)) {
+  if (hides_effects(fit, others)) return(list(withheld = HIDDEN))
+  if (!may_hide_a_lasting_field(fit, others)) return(reference(fit, others, restricted))
+  if (is.character(restricted)) return(list(withheld = restricted))
+  if (!isTRUE(restricted$lasting_tail < RULED_OUT)) return(list(withheld = HIDDEN))
+  c(reference(fit, others, restricted), lasting_tail = restricted$lasting_tail)
 }
 
 # The same from the fit's own estimates. It also says whether the field `is_plain`, and how many independent `units` there are.
@@ -90,7 +102,9 @@ reference_as_fitted <- function(fit, others, levels = cells(fit)) {
 # first is undecided.
 tail_against <- function(against, statistic, df, second) {
   if (!is.null(against$withheld)) return(against$withheld)
-  tail <- stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
+  tail_of <- function(against) stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
+  # A test that has ruled out a field is no more certain than that ruling, unless it would hold in that field too.
+  tail <- max(tail_of(against), against$lasting_tail, if (length(against$if_wide)) min(against$wide_tail, tail_of(against$if_wide)))
   least <- stats::pchisq(statistic, df, lower.tail = FALSE)
   if (!isTRUE(against$is_bound) || !isTRUE(tail > DECISIVE && least < min(DECISIVE, tail / FAR_APART))) return(tail)
   if (isTRUE(second < DECISIVE)) second else UNDECIDED
@@ -99,21 +113,20 @@ tail_against <- function(against, statistic, df, second) {
 wald_tail <- function(fit, at, statistic, ...) {
   if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
   others <- stats::model.matrix(fit)[, !at, drop = FALSE]
-  if (hides_effects(fit, others)) return(HIDDEN)
-  tail_against(reference(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
+  tail_against(reference_of_test(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
 }
 
 # For the interval of one coefficient, in its standard errors.
 mean_quantiles <- function(fit, name, level) {
   against <- reference(fit, stats::model.matrix(fit)[, names(fit$coefficients) != name, drop = FALSE])
+  if (isTRUE(1 - level < against$wide_tail)) against <- against$if_wide
   stats::qt((1 + c(-level, level)) / 2, against$df) / sqrt(against$scale)
 }
 
 # The tail of a likelihood ratio, by way of Wald's statistic that goes with it in a linear model.
 ratio_tail <- function(large, others, statistic, df) {
   if (is_too_smooth(large, others = others)) return(TOO_SMOOTH)
-  if (hides_effects(large, others)) return(HIDDEN)
-  against <- reference(large, others)
+  against <- reference_of_test(large, others)
   if (!is.null(against$withheld)) return(against$withheld)
   rows <- sum(row_weights(large))
   wald <- if (is.finite(against$df)) rows * expm1(statistic / rows) else statistic

@@ -16,5 +16,5 @@ p <- function(seed, effect, ...) {
 }
 cat(sapply(1:6, p, 1.5, covariance = "spacetime"), sapply(1:2, p, 1.5), p(3, 0, covariance = "spacetime"))
 """)
-is_wrong = any(p > 0.05 for p in found[:6]) or sum(p < 1e-4 for p in found[:6]) < 3 or not found[8] > 0.05
+is_wrong = any(p > 0.05 for p in found[:6]) or sum(p < 0.005 for p in found[:6]) < 5 or not found[8] > 0.05
 verdict(is_wrong, f"an effect of 1.5 has p = {found[:6]}; without time in the covariance, p = {found[6:8]}; no effect has p = {found[8]}")
