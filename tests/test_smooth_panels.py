@@ -119,6 +119,17 @@ def compare_queries(cluster, seed):
     return answered
 
 
+def excess_of_variances(cluster, seed, **options):
+    """By how much a map's are too large at most, as a share of the field's."""
+    rows, new, point, fields = drawn(seed)
+    crossed = whitener(rows, point) @ between(rows, new, point)
+    answer, found = maps.run(cluster, opened(cluster, rows), point, new, **fields, **options)
+    assert found is not None, (seed, answer["error"])
+    excess = exactly(found["variance"]) - between(new, new, point).diagonal() + (crossed**2).sum(axis=0)
+    assert excess.min() >= 0, seed
+    return float(excess.max()) / point["variance"]
+
+
 def test_the_likelihood_is_answered_within_its_bound(cluster):
     assert {compare_loglik(cluster, seed) for seed in range(24)} >= {1, 2}
 
@@ -126,3 +137,7 @@ def test_the_likelihood_is_answered_within_its_bound(cluster):
 def test_maps_and_rows_that_are_left_out_are_within_their_bounds(cluster):
     answered = [name for seed in range(24) for name in compare_queries(cluster, seed)]
     assert min(answered.count("map"), answered.count("left out")) >= 8
+
+
+def test_a_small_map_is_answered_with_variances_that_are_close(cluster):
+    assert max(excess_of_variances(cluster, seed) for seed in range(10)) < 3e-7

@@ -131,7 +131,13 @@ impl Algorithm for ByFilter {
     }
 
     fn factor(&self, job: &Job, Ingredients { problem, setup, targets, .. }: Ingredients) -> Arc<dyn Factor> {
-        Arc::new(Filtering::new((job.request, job.nodes, extended(job)), problem, setup, targets))
+        Arc::new(Filtering::new(
+            (job.request, job.nodes, extended(job)),
+            self.has_more_digits(job),
+            problem,
+            setup,
+            targets,
+        ))
     }
 
     /// The pass backwards and the simulation are in double, so they need a panel that the filter in double can factor.

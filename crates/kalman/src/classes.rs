@@ -45,6 +45,7 @@ struct Shared {
     order: Arc<Ordered>,
     matrix: Arc<Matrix>,
     extended: Extended,
+    has_more_digits: bool,
     nodes: usize,
     places: Places,
     new: Option<NewSites>,
@@ -54,6 +55,7 @@ struct Shared {
 impl Filtering {
     pub fn new(
         (request, nodes, extended): (&Request, usize, Extended),
+        has_more_digits: bool,
         problem: &Problem,
         setup: Arc<Setup>,
         targets: Option<Arc<Targets>>,
@@ -73,6 +75,7 @@ impl Filtering {
             order,
             matrix,
             extended,
+            has_more_digits,
             nodes,
             places,
             new,
@@ -118,7 +121,9 @@ impl Filtering {
             LeftOut { solved, setup, checked, values }
         };
         Ok(match (new, places) {
-            (Some(new), _) => Some(Map { solved, setup, checked, new }.prediction()?),
+            (Some(new), _) => Some(
+                Map { solved, setup, checked, new, has_more_digits: self.0.has_more_digits }.prediction()?,
+            ),
             (None, Places::SitesLeftOut) => Some(left_out().sites()?),
             (None, Places::LeftOut) => {
                 let sites = matrix.panel.by_site().len();
@@ -259,7 +264,7 @@ mod tests {
         let rows = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
         let problem = rows.placed(&request.model, &request.marks).unwrap().unwrap();
         let setup = Arc::new(Setup::new(request.model, rows.design_for(&request).unwrap(), &problem, 0));
-        let attempt = Filtering::new((&request, 1, extended), &problem, setup.clone(), None);
+        let attempt = Filtering::new((&request, 1, extended), false, &problem, setup.clone(), None);
         let setting = attempt.complete(Setting { sites: 240, padded: 240, longest_sum: 240, ..PLAIN });
         let checked = |harm: &dyn Fn(&mut Filter)| {
             let mut filter = Filter::new(attempt.0.matrix.clone()).unwrap();

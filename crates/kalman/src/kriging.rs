@@ -171,6 +171,15 @@ impl<'a> Kriging<'a> {
         }
     }
 
+    /// The same as [`Self::explained`], from the covariances themselves.
+    pub fn explained_one_by_one(&self, at_once: usize) -> Vec<f64> {
+        let of_some = |targets: &[usize]| {
+            let whitened = self.filter.whiten(self.covariances(targets));
+            (0..targets.len()).map(move |nth| whitened.between(nth, &whitened, nth))
+        };
+        Vec::from_iter(0..self.panel.rows.len()).chunks(at_once).flat_map(of_some).collect()
+    }
+
     /// `|U'c|^2` for each target in its panel's order, where `c` is its covariances with the rows.
     pub fn explained(&self) -> Vec<f64> {
         let (matrix, mut explained) = (self.matrix, vec![0.0; self.panel.rows.len()]);

@@ -23,6 +23,11 @@ use crate::solved::Solved;
 pub const WITNESSES: usize = 32;
 /// The bounds take this many times the largest discrepancy at those.
 const MARGIN: f64 = 8.0;
+/// A map is small if its rows, times the entries of the state, times its targets and a share for the filter, are fewer than this.
+/// It then takes some seconds to work out every target from its covariances.
+const SMALL: f64 = 1e10;
+/// The filter in double-double takes as long as this many such targets, for each entry of the state.
+const FOR_FILTER: usize = 8;
 const ROOM: Room = Room { bytes: WORKSPACE_BYTES as usize, before_taking: note_scratch };
 
 /// New sites, with what a map needs of them.
@@ -45,13 +50,24 @@ pub struct Map<'a> {
     pub setup: &'a Setup,
     pub checked: &'a Checked,
     pub new: &'a NewSites,
+    /// Whether a further attempt could do more in double-double.
+    pub has_more_digits: bool,
+}
+
+/// How a map finds what the data explain of each target's variance.
+#[derive(Clone, Copy)]
+enum Route {
+    /// By two passes for all targets. Their rounding grows as the reciprocal of the noise.
+    Passes,
+    /// From each target's own covariances. Their rounding grows only as the square root of that.
+    OneByOne,
 }
 
 impl Map<'_> {
     /// In the data's units, on the scale where the model is Gaussian.
     pub fn prediction(&self) -> Result<Prediction, Failure> {
         let kriging = Kriging::new(&self.solved.filter, &self.new.panel, &self.new.sites);
-        let mut prediction = self.estimates(&kriging)?;
+        let mut prediction = self.best_estimates(&kriging)?;
         let has_own_terms = self.solved.filter.matrix.terms.iter().any(|term| term.pattern != Pattern::Field);
         if let (count @ 1.., true) = (self.new.panel.near_misses, has_own_terms) {
             prediction.warnings.push(format!(
@@ -65,13 +81,33 @@ impl Map<'_> {
         Ok(prediction)
     }
 
-    fn estimates(&self, kriging: &Kriging) -> Result<Prediction, Failure> {
+    /// A small map takes more digits, and then the slower route, where rounding leaves its variances loose.
+    fn best_estimates(&self, kriging: &Kriging) -> Result<Prediction, Failure> {
+        let (matrix, quick) = (&self.solved.filter.matrix, self.estimates(kriging, Route::Passes));
+        let vectors = self.new.panel.rows.len() + FOR_FILTER * matrix.state();
+        let is_small = (matrix.rows() * matrix.state()) as f64 * (vectors as f64) < SMALL;
+        if !is_small || quick.as_ref().is_ok_and(|it| it.warnings.is_empty()) {
+            quick
+        } else if self.has_more_digits {
+            Err(Failure::Unpredictable)
+        } else {
+            self.estimates(kriging, Route::OneByOne).or(quick)
+        }
+    }
+
+    fn estimates(&self, kriging: &Kriging, route: Route) -> Result<Prediction, Failure> {
         let Self { solved, setup, checked, new, .. } = *self;
         let (count, unit, sill) =
             (new.panel.rows.len(), setup.unit(), solved.filter.matrix.model.total_variance());
         let witnesses = Vec::from_iter((0..count).step_by(count.div_ceil(WITNESSES)));
-        let covariances = kriging.covariances(&witnesses);
+        // A multiple of the same covariances is rounded otherwise, so the witnesses can measure either route.
+        let (explained, multiple) = match route {
+            Route::Passes => (kriging.explained(), 1.0),
+            Route::OneByOne => (kriging.explained_one_by_one(WITNESSES), 3.0),
+        };
+        let mut covariances = kriging.covariances(&witnesses);
         let direct = covariances.transposed_times(&solved.solutions);
+        scale(covariances.entries_mut(), multiple);
         let whitened = solved.filter.whiten(covariances);
 
         // Each target is judged in the unit of its pollutant.
@@ -79,7 +115,6 @@ impl Map<'_> {
             |target: usize| usize::from(new.panel.stations[new.panel.station_of[target] as usize].pollutant);
         let between = solved.filter.matrix.model.coregionalization();
         let own_unit = |target: usize| solved.filter.matrix.units[pollutant(target)];
-        let explained = kriging.explained();
         let (mut mean, mut variance) = (vec![0.0; count], vec![0.0; count]);
         let mut variance_errors = vec![0.0; count];
         let (mut bounds, mut discrepancies, mut excess) = ([0.0_f64; 2], [0.0_f64; 2], 0.0_f64);
@@ -101,7 +136,8 @@ impl Map<'_> {
             };
             let one = predict(products, explained[target]);
             if let Ok(nth) = witnesses.binary_search(&target) {
-                let again = predict(&direct[nth], whitened.between(nth, &whitened, nth));
+                let again =
+                    predict(&direct[nth], whitened.between(nth, &whitened, nth) / (multiple * multiple));
                 discrepancies[0] = discrepancies[0].max((again.mean - one.mean).abs());
                 discrepancies[1] = discrepancies[1].max((again.variance - one.variance).abs());
             }

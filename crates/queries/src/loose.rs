@@ -58,7 +58,7 @@ impl Loose {
                 "For closer variances predict at up to 4,096 sites, without draws, with the precision `double`; or at \
                  fewer sites at a time, so that each gets more work. Neither helps with a variance that is next to zero"
             }
-            false => "No setting lowers them, so take those sites' intervals as a little too wide",
+            false => "No setting lowers them, so take those sites' intervals as too wide",
         };
         (*loose > 0).then(|| {
             format!(
