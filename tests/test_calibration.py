@@ -28,3 +28,14 @@ def test_a_screening_flags_faults_and_few_sound_rows(cluster):
     assert found["sound_rows_flagged"] <= by_chance(found["rows"], 2 * stats.norm.sf(4)), found
     assert found["sound_stretches_flagged"] == found["unsettled"] == 0, found
     assert found["faulty_rows_missed"] + found["flagged_beside_the_fault"] <= found["faulty_rows"] / 50, found
+
+
+def test_a_faulty_mountain_station_is_not_taken_for_the_two_sound_ones(cluster):
+    """In these networks the search first settles on the fault's echoes."""
+    found = totals(cluster, "sensors", "1_of_3_mountains", [1033, 1048, 1068, 1085, 1121, 1148, 1161])
+    assert found["faulty_missed"] == found["sound_flagged"] == 0, found
+
+
+def test_a_screening_warns_if_either_of_two_stations_may_be_the_faulty_one(cluster):
+    found = totals(cluster, "sensors", "1_of_2_mountains", range(12))
+    assert found["and_no_warning"] == 0 < found["sound_flagged"], found

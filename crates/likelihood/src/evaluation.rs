@@ -405,11 +405,12 @@ impl Evaluation {
     ) -> Result<Option<Attempt>, Refusal> {
         let (attempt, given): (&Attempt, _) = (&self.attempt, &self.trusted.sources[0].dataset);
         let Request { model, places, screen, .. } = &attempt.request;
+        let design = self.setup.form.is_none().then_some(&*self.setup.design);
         let left_out = match places {
             _ if attempt.hold_out().is_some() => {
                 return attempt.after_hold_out(found.clone(), given, spent.clone()).map(Some);
             }
-            Places::LeftOut => LeftOut::Rows(self.setup.form.is_none().then_some(&self.setup.design)),
+            Places::LeftOut => LeftOut::Rows(design),
             Places::SitesLeftOut => {
                 LeftOut::Sites { rows: &given.marked(), may_leak: self.mapping.is_some() }
             }
@@ -422,7 +423,7 @@ impl Evaluation {
             None => {
                 let is_mended = !attempt.screening.is_empty() && !attempt.screening.drops_rows();
                 let values = &self.trusted.sources[usize::from(is_mended)].dataset;
-                attempt.screened((found, checked.residual.quadratic.hi), values)?
+                attempt.screened((found, checked.residual.quadratic.hi), values, design)?
             }
         };
         Ok(next.map(|next| Attempt { spent: spent.clone(), ..next }.or_its_hold_out(rows)))

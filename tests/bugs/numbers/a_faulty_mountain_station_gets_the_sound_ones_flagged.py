@@ -1,8 +1,7 @@
 """Three of 20 stations are on mountains, the height is in the mean, and one of the three reads 200 too high. All 60
 rows of the two sound ones are flagged with it (P112), in one network of 25. Without that station none is.
 
-Probably all three shifts to the lowlands' poor prediction pass together, so `taking_back` (screening/together.rs)
-keeps them.
+The fault moves the coefficient of the height, so the other two look wrong, though they are not its neighbours.
 """
 
 import cholla

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use check::Probes;
-use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError};
+use covariance::{Design, MAX_LEVELS, MAX_STATIONS, MeanError};
 use geometry::{Census, Columns, Dataset, MarkedSites};
 use graph::Tally;
 use method::{Algorithm, Budget, CheckOrder, Job, Overrides, PanelSize, Predicts};
@@ -373,10 +373,15 @@ impl Attempt {
         &self,
         left_out: (&mut Prediction, f64),
         rows: &Dataset,
+        design: Option<&Design>,
     ) -> Result<Option<Self>, Refusal> {
         let Some(limit) = self.request.screen else { return Ok(None) };
-        let next =
-            self.screening.after(left_out, (rows.values(), &self.marked(rows)?), &self.request.model, limit);
+        let next = self.screening.after(
+            left_out,
+            (rows.values(), &self.marked(rows)?),
+            (&self.request.model, design),
+            limit,
+        );
         // Its values depend on this round's probes, so it needs others.
         Ok(next.map(|it| Self { screening: it.into(), nth: self.nth + 1, ..self.clone() }))
     }

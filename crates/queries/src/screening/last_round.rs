@@ -6,6 +6,7 @@ use geometry::MarkedSites;
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 
+use super::leverage::Leverage;
 use super::series::Series;
 use super::{MOST_ROUNDS, Screening, Suspect, local_maxima};
 use crate::hold_out::MOST_KEPT;
@@ -54,11 +55,12 @@ impl Screening {
             return None;
         }
         let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
-        let Self { faults, unsettled, still_far_off, rounds, .. } = self;
+        let Self { faults, unsettled, twins, still_far_off, rounds, .. } = self;
         Some(Self {
             stage: Stage::OnSoundRows(kept.into()),
             faults,
             unsettled,
+            twins,
             still_far_off,
             rounds,
             ..Self::default()
@@ -96,7 +98,8 @@ impl Screening {
                 fault: None,
             })
         };
-        let chosen = local_maxima(series, series.rows.iter().enumerate().filter_map(suspect).collect());
+        let suspects = series.rows.iter().enumerate().filter_map(suspect).collect();
+        let chosen = local_maxima(series, &Leverage::new(series, None), suspects);
         let count = chosen.len() + kept[0].0.len();
         if chosen.is_empty() || self.rounds == MOST_ROUNDS || count >= MOST_KEPT.min(flagged.len()) {
             Self { unsettled: self.unsettled.max(chosen.len()), ..self.clone() }.conclude(left_out, series);
@@ -114,6 +117,12 @@ impl Screening {
             left_out.warnings.push(format!(
                 "the screening stopped with {} suspects left; drop the flagged rows, fit and screen again, or raise the limit",
                 self.unsettled
+            ));
+        }
+        if let Some([flagged, other]) = self.twins.map(|rows| rows.map(|row| row + 1)) {
+            left_out.warnings.push(format!(
+                "the sensor of row {flagged} is flagged, but that of row {other} may be the faulty one, since the two all but \
+                 alone determine a term of the mean; check both"
             ));
         }
         if self.stage == Stage::OnMendedRows {

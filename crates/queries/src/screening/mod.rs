@@ -9,6 +9,7 @@
 
 mod evidence;
 mod last_round;
+mod leverage;
 mod misfits;
 mod series;
 mod shifts;
@@ -18,13 +19,14 @@ mod together;
 use std::collections::HashMap;
 use std::ops::Range;
 
-use covariance::Model;
+use covariance::{Design, Model};
 use geometry::MarkedSites;
 use itertools::{Itertools, chain, izip};
 use serde::{Deserialize, Serialize};
 
 use self::evidence::{Evidence, Judgement};
 use self::last_round::Stage;
+use self::leverage::{Culprit, Leverage, Pull};
 use self::series::Series;
 use self::shifts::Shifted;
 use super::Prediction;
@@ -35,6 +37,8 @@ const MOST_FAULTS: usize = 20_000;
 /// A gross fault shows far away, and in the mean. So whatever is this many times weaker waits for the next round:
 /// anywhere, and among the stretches of its neighbourhood, whose levels it has moved at all times.
 const DWARFING: [f64; 2] = [10.0, 2.0];
+/// A suspect also waits unless it is this many times as strong as a stronger one's [echo](Pull::echo), which is only roughly known.
+const BEYOND_ECHO: f64 = 3.0;
 /// The shifts are settled once none would change by this share of its limit.
 const SETTLED: f64 = 0.25;
 /// A fault is withdrawn below this share of its limit. At the limit itself, one could come and go for ever.
@@ -50,6 +54,9 @@ const MOST_STEPS: usize = 2_000;
 /// trial* from this share of its limit on. A screening has at most so many trials.
 const TRIALS: (f64, usize) = (0.4, 6);
 
+/// A screening tries at most so many [culprits](Leverage::culprit).
+const MOST_CULPRITS: usize = 8;
+
 /// Places in the [series](Series), and their shift on the scale where the model is Gaussian.
 type Faults = Vec<(Range<usize>, f64)>;
 
@@ -60,6 +67,8 @@ pub struct Screening {
     rounds: usize,
     /// How many suspects were left when the search ended.
     unsettled: usize,
+    /// Any [twins](Leverage::twins) that it has left.
+    twins: Option<[usize; 2]>,
     /// The stretches that have had a [trial](TRIALS).
     tried: Vec<Range<usize>>,
     faults: Faults,
@@ -72,9 +81,11 @@ pub struct Screening {
     steps: Vec<(Range<usize>, [f64; 2])>,
     /// Each stretch that has been shifted, even if it was withdrawn, with its true variance over the approximate one.
     measured: Vec<(Range<usize>, f64)>,
-    /// The faults from before a [crowd](together) was held out, and their cost. They return unless the crowd's cost less.
+    /// The faults from before a [crowd](together) was held out or a culprit tried, and their cost. They return unless the new ones cost less.
     before_crowd: Option<(Faults, f64)>,
     has_held_out_wild_rows: bool,
+    /// The sensors that have been tried as [culprits](Leverage::culprit).
+    culprits: Vec<usize>,
     /// Each set of sensors that has been held out.
     looks: Vec<Vec<usize>>,
     /// Until the last of those is judged: the faults from before, and each of its sensors with its shift.
@@ -120,13 +131,13 @@ impl Screening {
     }
 
     /// Takes in a round, in which each of the [mended](Self::mended) `values` was `left_out`, or each [sound](Self::sound_rows) one.
-    /// They have this `quadratic` form. Returns the state for the next round, if one is needed.
+    /// They have this `quadratic` form, and this `design` of the mean. Returns the state for the next round, if one is needed.
     /// Otherwise the prediction gets the column `flagged`: the length of the longest fault that each row is in.
     pub fn after(
         &self,
         (left_out, quadratic): (&mut Prediction, f64),
         (values, marked): (&[f64], &MarkedSites),
-        model: &Model,
+        (model, design): (&Model, Option<&Design>),
         limit: f64,
     ) -> Option<Self> {
         let series = Series::new(marked, model);
@@ -155,7 +166,9 @@ impl Screening {
         // Known faults compete with new ones for a better shift, since two that are near would each overshoot.
         let all = chain!(self.reversals(&series, &evidence, limit), revisions, withdrawals, suspects, trials);
         let unsettled = all.unique_by(|it| it.places.clone()).filter(|it| it.excess >= SETTLED);
-        let (mut chosen, mut tried) = (local_maxima(&series, unsettled.collect()), self.tried.clone());
+        let leverage = Leverage::new(&series, design);
+        let (mut chosen, mut tried) =
+            (local_maxima(&series, &leverage, unsettled.collect()), self.tried.clone());
         chosen.retain(|suspect| {
             tried.extend(suspect.is_on_trial().then(|| suspect.places.clone()));
             !suspect.is_on_trial() || tried.len() <= TRIALS.1
@@ -181,6 +194,7 @@ impl Screening {
             } else if let Some(next) = next
                 .without_far_sensors(&evidence, (values, model), limit)
                 .or_else(|| next.without_wild_rows(&series, (values, model)))
+                .or_else(|| next.with_culprit(&series, &leverage, cost))
             {
                 return Some(next);
             }
@@ -190,8 +204,27 @@ impl Screening {
         };
         let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), series.rows.len()));
         let still_far_off = shifted.positions(is_far_off).collect();
-        Self { unsettled: chosen.len(), still_far_off, rounds: 0, ..self.clone() }
+        let flagged = self.flagged(&series);
+        let is_faulty = |own: &Range<usize>| series.rows[own.clone()].iter().all(|&row| flagged[row] > 0.0);
+        let twins = leverage.twins(&series.sensors.iter().positions(is_faulty).collect_vec());
+        Self { unsettled: chosen.len(), twins, still_far_off, rounds: 0, ..self.clone() }
             .after_search(left_out, &series)
+    }
+
+    /// Once the search has settled: the state that tries one faulty sensor for several, which may all be its echoes.
+    fn with_culprit(&self, series: &Series, leverage: &Leverage, cost: f64) -> Option<Self> {
+        let whole = |places: &Range<usize>| {
+            Some(series.sensor_at(places.start)).filter(|&it| series.sensors[it] == *places)
+        };
+        let shifts = self.faults.iter().filter_map(|(places, shift)| Some((whole(places)?, *shift)));
+        // A single row has its exact variance, so its echo is never the stronger.
+        let shifts = shifts.filter(|it| series.sensors[it.0].len() > 1).collect_vec();
+        let Culprit { sensor, shift, instead_of } = leverage.culprit(&shifts, &self.culprits)?;
+        let mut next = Self { before_crowd: Some((self.faults.clone(), cost)), ..self.clone() };
+        next.faults.retain(|fault| whole(&fault.0).is_none_or(|it| !instead_of.contains(&it)));
+        next.faults.push((series.sensors[sensor].clone(), shift));
+        next.culprits.push(sensor);
+        (next.culprits.len() <= MOST_CULPRITS).then_some(next)
     }
 
     /// The known faults that need another shift, and those that are no faults after all. These need the opposite of what they have.
@@ -290,23 +323,25 @@ impl Screening {
     }
 }
 
-/// The suspects that have no stronger one near them, in space and in time.
-fn local_maxima(series: &Series, suspects: Vec<Suspect>) -> Vec<Suspect> {
-    let (neighbourhoods, mut chosen) = (series.neighbourhoods(), Vec::<Suspect>::new());
+/// The suspects that have no stronger one near them, in space and in time, and are not its echo through the mean.
+fn local_maxima(series: &Series, leverage: &Leverage, suspects: Vec<Suspect>) -> Vec<Suspect> {
+    let (neighbourhoods, mut chosen) = (series.neighbourhoods(), Vec::<(Suspect, Pull)>::new());
     for suspect in suspects.into_iter().sorted_by(|a, b| b.strength.total_cmp(&a.strength)).take(MOST_FAULTS)
     {
+        let pull = leverage.pull(&suspect.places);
         let (site, width) = neighbourhoods[suspect.sensor];
-        let hides = |stronger: &Suspect| {
+        let hides = |(stronger, its_pull): &(Suspect, Pull)| {
             let (its_site, its_width) = neighbourhoods[stronger.sensor];
             let square: f64 = izip!(site, its_site).map(|(a, b)| (a - b) * (a - b)).sum();
             let is_moved = suspect.places.len() > 1 && stronger.strength > DWARFING[1] * suspect.strength;
             stronger.strength > DWARFING[0] * suspect.strength
+                || BEYOND_ECHO * pull.echo(its_pull) * stronger.strength > suspect.strength
                 || square <= width.max(its_width).powi(2)
                     && (is_moved || series.meet(&stronger.places, &suspect.places))
         };
         if !chosen.iter().any(hides) {
-            chosen.push(suspect);
+            chosen.push((suspect, pull));
         }
     }
-    chosen
+    chosen.into_iter().map(|it| it.0).collect()
 }
