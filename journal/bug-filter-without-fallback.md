@@ -33,7 +33,22 @@ Holding these against exact values showed another fault. With draws and a nugget
 
 The tests are `tests/test_smooth_panels.py`, against 45 digits, and `tests/bugs/numbers/a_smooth_panel_with_next_to_no_nugget_is_refused.py`. [Outages](bug-regional-outage.md) have their own entry.
 
+## Variances that were millions of times too large
+
+Review found that the warning could cover such an excess. A map adds its bound to each variance, and it took more digits only once that bound was over 1e-4 of the field's variance. Even then, the passes for all targets round as the reciprocal of the nugget.
+
+A small map whose variances are loose now takes every further attempt, and then works out each target from its own covariances. These are 40 panels of `test_smooth_panels.py`, with nuggets from 0 to 1e-7:
+
+| | Refused | The largest excess, as a share of the field's variance | The same for nuggets over 1e-9 |
+|---|---|---|---|
+| Before | 10 | 6.5e-5 | 9.5e-6 |
+| Now | 0 | 1.9e-6 | 2.1e-9 |
+
+Most still warn, since their variances are next to zero. We did not refuse those, because their means are right. Cost: up to two more attempts, and some seconds that the forecast does not count.
+The tests are `test_a_small_map_is_answered_with_variances_that_are_close` and `numbers/a_map_of_a_smooth_panel_without_noise_is_refused`.
+
 ## Still open
 
-The pass backwards, a map's covariances and the simulation are in double. So the third attempt gives no gradient, and a map can miss its own bound from a nugget of about 1e-11 of the variance: 10 of 40 drawn panels did.
-`tests/bugs/numbers/a_map_of_a_smooth_panel_without_noise_is_refused.py` is expected to fail.
+The pass backwards, a map's covariances and the simulation are in double. So the third attempt gives no gradient and no draws, and a map with draws is about as loose as it was.
+So is a large one, such as over 2,500 new sites from 100 stations at 300 times. Both can be refused from a nugget of about 1e-11 of the variance.
+`tests/bugs/numbers/draws_of_a_smooth_panel_leave_its_variances_far_too_large.py` is expected to fail.

@@ -414,7 +414,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A clustered panel with gaps could not be validated](bug-lone-stations-left-out.md)
 - [The filter refused panels that another method answers](bug-filter-without-fallback.md)
 - [A rough anisotropic field was refused if two sites all but coincide (open far from the origin)](bug-rough-field-placed.md)
-- [Smooth panels with next to no nugget were refused (open for their maps)](bug-filter-without-fallback.md#still-open)
+- [Smooth panels with next to no nugget were refused (open for draws and large maps)](bug-filter-without-fallback.md#still-open)
 - [An outage of a region got a large panel refused](bug-regional-outage.md)
 - [Solids gave way late, and were then refused (open for the hardest)](bug-solids.md)
 - [A short prediction that began as a map got no more digits](bug-short-map-without-digits.md)
@@ -503,5 +503,5 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A square plot's means, and subtotals among names, were fitted](bug-totals-taken-for-sound-rows.md)
 - [Codes lost their zeros in R's formulas, and a named layer was passed over](bug-codes-keywords-and-layers.md)
 - [Python takes a Parquet folder's numbers for text](bug-a-folders-numbers-as-text.md)
-- [A faulty mountain station gets the sound ones flagged (open)](bug-faulty-mountain-station.md)
-- [R's `anova` found days and stations without an effect (partly open)](bug-false-days-and-stations.md)
+- [A faulty mountain station gets the sound ones flagged](bug-faulty-mountain-station.md)
+- [R's `anova` found days and stations without an effect](bug-false-days-and-stations.md)

@@ -13,8 +13,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 | Sending the same many listed sites again got `unavailable` with no fault | seen once |
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
 | A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
-| The filter's maps of smooth panels can have variances millions of times too large, with a warning | seen |
+| Under a quadratic trend, three faulty sensors of 24 can get sound ones flagged | [measured](bug-faulty-mountain-station.md) |
 | Python refuses `log(yield) + I(log(yield) * yield)` | seen |
 | An unnamed row of means can be fitted if the sites evenly fill an equilateral triangle | reading |
 | While a cluster that refuses a recovery has no leader, its sound voters advise moving their own folders away | seen |
-| R's `anova` may reject too often for a factor of the stations, if the sites' effects are fixed, named or left out | not measured |

@@ -28,5 +28,6 @@ if the mean can absorb much of the field, as a factor of regions does. A term ge
 that could mimic any effect of it. Nor does it if its levels differ, but so they would in a field that is stretched
 along them, such as one that is new each day, and the data cannot rule that out. Then fix the \code{range}, if you know it.
 Under "spacetime", such a factor is first tested as a random effect, and gets that p-value if it is under 0.05.
-In a model in time, a factor of the sites gets no p-value while the variance of their effects is estimated too.
+In a model in time, a factor of the sites gets no p-value while the variance of their effects is estimated too,
+or while the data do not rule out a field that lasts as long as they do.
 }
