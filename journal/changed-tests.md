@@ -378,3 +378,4 @@ The set-up of `test_a_key_that_has_expired_*` was loosened twice after it failed
 The first also tries an upload that lacks only its `finish`, and no longer overlooks a refusal of its deletion.
 `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other` demanded one message of both nodes. The survivor must now give [its new one](bug-advice-to-give-up-sound-logs.md), which names the same node.
 `a_late_survivors_advice_*`, `a_lagging_voter_follows_*` and `a_wiped_voter_follows_*` take their scene from `tests/bugs/lib/_refused_recovery.py`. Their steps, waits and verdicts are the same.
+`anova_misses_a_plain_effect_of_the_day` asked for three of six p-values under 1e-4. Those took a short range as certain, which [was the bug](bug-false-days-and-stations.md). It now asks for five of six under 0.005: looser in the level, and stricter in the count.

@@ -8,7 +8,6 @@ Each comes from reading or from one sighting, by independent testing or review o
 | At a load of 180 to 300, an evaluation of 3 s waited 99 s behind a run that was 16% done | seen once; another waited 136 s |
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
 | A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
-| The filter's maps of smooth panels can have variances millions of times too large, with a warning | seen |
+| Under a quadratic trend, three faulty sensors of 24 can get sound ones flagged | [measured](bug-faulty-mountain-station.md) |
 | Python refuses `log(yield) + I(log(yield) * yield)` | seen |
 | An unnamed row of means can be fitted if the sites evenly fill an equilateral triangle | reading |
-| R's `anova` may reject too often for a factor of the stations, if the sites' effects are fixed, named or left out | not measured |
