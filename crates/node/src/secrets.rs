@@ -64,9 +64,7 @@ impl Secrets {
 
 fn read(file: Option<&Path>, variable: &str) -> Result<Option<String>, Error> {
     let text = match file {
-        Some(file) => {
-            Some(std::fs::read_to_string(file).map_err(Error::doing(format!("read {}", file.display())))?)
-        }
+        Some(file) => Some(table::read_text(file).map_err(Error::doing(format!("read {}", file.display())))?),
         None => std::env::var(variable).ok().filter(|text| !text.is_empty()),
     };
     Ok(text.map(|text| text.trim().to_owned()))

@@ -34,7 +34,7 @@ mod sums;
 mod uses;
 pub mod wire;
 
-pub use cells::labels::for_spreadsheet;
+pub use cells::labels::{for_spreadsheet, tidied};
 pub use clock::Clock;
 pub use error::{Error, Result};
 pub use levels::Levels;
@@ -44,5 +44,5 @@ pub use part::Storage;
 pub use reading::{Reading, Request, Table};
 pub use screen::{Screen, as_labels};
 pub use sites::{SiteChoice, Sites};
-pub use source::{Allowance, Cursor, Source};
+pub use source::{Allowance, Cursor, Source, read_text};
 pub use uses::{Use, Wanted};

@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use itertools::Itertools;
 use serde::de::value::{Error as WordError, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,17 @@ pub struct Options {
     pub table: Option<String>,
     /// What to make of labels that differ only in case, width, accents, spaces, dashes or a last full stop.
     pub spelling: Option<Spelling>,
+}
+
+impl Options {
+    /// With `table` spelt as one of these `names` is, if it matches only that one in any case.
+    pub(crate) fn with_table_among<'a>(&self, names: impl Iterator<Item = &'a str>) -> Self {
+        let table = self.table.as_deref().map(|table| {
+            let lower = table.to_lowercase();
+            names.filter(|name| name.to_lowercase() == lower).exactly_one().unwrap_or(table).to_owned()
+        });
+        Self { table, ..self.clone() }
+    }
 }
 
 /// The order of a date's parts.

@@ -125,6 +125,12 @@ impl Table {
         &self.names
     }
 
+    /// A name as the header spells it, if only one column has it in any case.
+    pub fn as_in_header<'a>(&'a self, name: &'a str) -> &'a str {
+        let sought = folded(&tidied(name));
+        self.names.iter().filter(|it| folded(&tidied(it)) == sought).exactly_one().map_or(name, |it| it)
+    }
+
     /// What to tell the user of any lines below the header that are no rows. Nothing until it has been read.
     pub fn passed_over(&self) -> Option<String> {
         self.skipped.get()?.note()

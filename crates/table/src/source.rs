@@ -105,3 +105,11 @@ impl Allowance {
         Self::new(u64::MAX)
     }
 }
+
+/// A short file that an editor or a shell may have saved: UTF-8, or whatever its byte order mark says.
+pub fn read_text(path: &std::path::Path) -> io::Result<String> {
+    match encoding_rs::UTF_8.decode(&std::fs::read(path)?) {
+        (text, _, false) => Ok(text.into()),
+        _ => Err(io::Error::new(io::ErrorKind::InvalidData, "it is not text in UTF-8; save it as that")),
+    }
+}

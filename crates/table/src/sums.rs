@@ -20,8 +20,11 @@ const GRID_SLACK: f64 = 0.02;
 const CENTRAL: f64 = 0.1;
 /// Sites on evenly turned spokes vary alike in all directions, within this share. Their middle is central by design too.
 const STAR_SLACK: f64 = 0.005;
-/// So do those of a square. But the hub of three or five spokes is off the middle of their extent, by over this share.
-const LOPSIDED: f64 = 0.025;
+/// So do those of a square. But the hub of up to eleven spokes is off the middle of their extent, by over this share.
+const LOPSIDED: f64 = 0.004;
+/// Sites that fill an equilateral triangle are lopsided too. But a hub is the mean of its spokes only as exactly as they are
+/// laid out. So their variances must also agree within their deviation times so many units of the hub's last digit.
+const STAR_DIGITS: f64 = 10.0;
 /// So many first rows may sum up those below them: a grand total, and the first group's.
 const HEADS: usize = 2;
 /// Any row of a run has its chance to agree. One that sums up all the rest of its file counts as one of so many.
@@ -142,12 +145,16 @@ fn join(runs: &mut [Run], row: &[f64]) {
     }
 }
 
-/// Whether sites may lie on an odd number of evenly turned spokes.
-fn is_star(x: &Run, y: &Run) -> bool {
+/// Whether sites may lie on an odd number of evenly turned spokes around a `hub`.
+fn is_star(x: &Run, y: &Run, hub: &[f64]) -> bool {
+    let digit =
+        |number: f64| SCALES.into_iter().find(|scale| is_whole(number * scale)).map_or(0.0, f64::recip);
+    let width = |it: &Run, number| digit(number).max(2.0 * it.distance(number));
+    let by_rounding = STAR_DIGITS * width(x, hub[0]).max(width(y, hub[1])) * y.variance().sqrt();
     let shift = |it: &Run| it.sum / it.count - it.first;
     let covariance = y.products / y.count - shift(x) * shift(y);
     let is_lopsided = |it: &Run| it.distance(it.least.midpoint(it.most)) > LOPSIDED * (it.most - it.least);
-    (x.variance() - y.variance()).hypot(2.0 * covariance) <= STAR_SLACK * y.variance()
+    (x.variance() - y.variance()).hypot(2.0 * covariance) <= by_rounding.min(STAR_SLACK * y.variance())
         && (is_lopsided(x) || is_lopsided(y))
 }
 
@@ -172,8 +179,11 @@ fn sums_up(row: &[f64], others: &[Run], tries: f64) -> bool {
     let chance = |column: usize| others[column].chance_of(row[column]);
     let Some(of_site) = chance(0).and_then(|x| Some(x * chance(1)?)) else { return false };
     let is_far = (0..2).all(|axis| others[axis].is_far_from(row[axis]));
-    let of_site =
-        if is_star(&others[0], &others[1]) && !is_far { of_site.max(CENTRAL * CENTRAL) } else { of_site };
+    let of_site = if is_star(&others[0], &others[1], row) && !is_far {
+        of_site.max(CENTRAL * CENTRAL)
+    } else {
+        of_site
+    };
     // Only a site may be round by design.
     let of_value = |column: usize| Some(chance(column)? * others[column].share_as_coarse(row[column]));
     match (2..row.len()).filter_map(of_value).reduce(f64::min) {

@@ -118,7 +118,10 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
             let (mut claim, home) = local::up::prepare(dir, options.nodes.into())?;
             let inventory = home.restore(restore).map_err(restoring(dir))?;
             claim.keep();
-            (inventory, format!("Now run `cholla up --nodes {} --dir {}`.", options.nodes, dir.display()))
+            (
+                inventory,
+                format!("Now run `cholla up --nodes {} --dir {}`.", options.nodes, super::quoted(dir)),
+            )
         }
         _ => return Err(invalid("give --data or --dir").into()),
     };

@@ -205,7 +205,7 @@ pub fn write_key(file: &Path, cluster: ClusterId) -> io::Result<()> {
         return sync(parent(file));
     }
     let file = &file.canonicalize()?;
-    let key = Key::parse(&fs::read_to_string(file)?);
+    let key = Key::parse(&table::read_text(file)?);
     let key = key.ok_or_else(|| io::Error::other("it holds neither a secret nor a key; name a new file"))?;
     if let Some(other) = key.cluster.filter(|&named| named != cluster) {
         return Err(io::Error::other(format!(

@@ -112,12 +112,14 @@ pub struct SavedFit {
 
 impl SavedFit {
     pub fn read(path: &Path) -> Result<Self, Error> {
-        let unfinished = || {
-            invalid(format!("{} is not a finished fit; save what `cholla fit --json` prints", path.display()))
+        let unfinished = |cause: &str| {
+            let path = path.display();
+            invalid(format!("{path} is not a finished fit{cause}; save what `cholla fit --json` prints"))
         };
-        let fit: api::Fit = serde_json::from_slice(&read(path)?).map_err(|_| unfinished())?;
+        let fit: api::Fit =
+            serde_json::from_str(&read(path)?).map_err(|why| unfinished(&format!(" ({why})")))?;
         let (api::FitState::Done, Some(parameters)) = (fit.state, &fit.parameters) else {
-            return Err(unfinished());
+            return Err(unfinished(""));
         };
         let (columns, terms) = match fit.data.as_ref().map(api::Opaque::read) {
             Some(Ok(Reading { columns, terms, .. })) => (columns, terms),

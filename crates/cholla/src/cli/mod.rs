@@ -202,8 +202,13 @@ fn block_on<E: From<Error>>(command: impl Future<Output = Result<(), E>>) -> Res
     runtime.map_err(cannot("start"))?.block_on(command)
 }
 
-fn read(path: &Path) -> Result<Vec<u8>, Error> {
-    std::fs::read(path).map_err(cannot(format!("read {}", path.display())))
+fn read(path: &Path) -> Result<String, Error> {
+    table::read_text(path).map_err(cannot(format!("read {}", path.display())))
+}
+
+/// A path as one word of a command that the user may paste into a shell.
+fn quoted(path: &Path) -> String {
+    format!("'{}'", path.display().to_string().replace('\'', r"'\''"))
 }
 
 /// Words a failure of this machine: "cannot read data.csv: No such file or directory".

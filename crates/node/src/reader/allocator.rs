@@ -68,8 +68,13 @@ fn excess_of_pages() -> Option<u64> {
     Some(resident.saturating_sub(shared) * rustix::param::page_size() as u64).filter(|bytes| bytes > most)
 }
 
+/// Ends at once. `std::process::exit` would run destructors, which may allocate, and a second call of it aborts.
 fn end_for_lack_of(bytes: u64) -> ! {
-    std::process::exit(SHORT_OF_MEMORY + bytes.ilog2() as i32)
+    // SAFETY: this is the signature that POSIX gives it, and it takes any status.
+    unsafe extern "C" {
+        safe fn _exit(status: std::ffi::c_int) -> !;
+    }
+    _exit(SHORT_OF_MEMORY + bytes.ilog2() as i32)
 }
 
 // SAFETY: every call goes to `MiMalloc` unchanged, and counting neither allocates nor unwinds.

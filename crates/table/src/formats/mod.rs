@@ -67,6 +67,7 @@ impl Format {
                 {
                     return other("a binary Excel or an OpenDocument workbook", "save it as .xlsx or as CSV");
                 }
+                let options = &options.with_table_among(members.iter().map(String::as_str));
                 let member;
                 (member, stand_in) =
                     choose(packing::tables_among(members, options), "the ZIP archive", options, interface)?;

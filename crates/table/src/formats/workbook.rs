@@ -33,6 +33,7 @@ pub fn as_text(file: &Cursor, options: &Options, interface: Interface) -> Result
     guarded(unreadable, || {
         let mut workbook = Workbook::new(BufReader::new(file.clone())).map_err(unreadable)?;
         let sheets = workbook.sheets_metadata().iter().filter(|sheet| sheet.typ == SheetType::WorkSheet);
+        let options = &options.with_table_among(sheets.clone().map(|sheet| sheet.name.as_str()));
         let mut widths = indexmap::IndexMap::new();
         for name in Vec::from_iter(sheets.map(|sheet| sheet.name.clone())) {
             let (mut width, mut has_data, mut last_datum) = (0, false, None);

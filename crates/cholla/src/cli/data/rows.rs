@@ -126,7 +126,7 @@ impl Rows {
     /// Their cells in any column of the file.
     fn cells(&self, name: &str, role: Use) -> Result<Cells, Error> {
         let request = Request {
-            columns: vec![Wanted::new(name.trim(), role)],
+            columns: vec![Wanted::new(self.file.table.as_in_header(name.trim()), role)],
             sites: None,
             of_new_sites: self.are_new_sites,
         };

@@ -42,7 +42,7 @@ impl Home {
         if self.folders.iter().all(|folder| is_free(folder)) {
             return self.with_new_key(None, |cluster| cluster.found(first));
         }
-        let key = fs::read_to_string(&self.key_file).ok().and_then(|text| Key::parse(&text));
+        let key = table::read_text(&self.key_file).ok().and_then(|text| Key::parse(&text));
         let has_key = key.is_some_and(|key| key.cluster.is_some());
         if others.is_empty() && !has_key {
             return Ok(());
@@ -87,8 +87,7 @@ impl Home {
         begin: impl FnOnce(&NewCluster) -> io::Result<T>,
     ) -> io::Result<T> {
         let token_goes = token_file.is_some()
-            || fs::read_to_string(&self.token_file)
-                .is_ok_and(|token| node::cluster_of_token(&token).is_some());
+            || table::read_text(&self.token_file).is_ok_and(|token| node::cluster_of_token(&token).is_some());
         let key_file = (self.seeds.len() > 1).then(|| self.key_file.clone());
         let mut moved = Vec::new();
         let begun = std::iter::once(&self.key_file)

@@ -254,7 +254,7 @@ fn secret(path: &Path) -> Result<String, Error> {
         write_private(path, (node::draw_secret() + "\n").as_bytes())?;
     }
     withhold(path, OTHERS).map_err(cannot(format!("close {} to other users", path.display())))?;
-    Ok(fs::read_to_string(path).map_err(cannot(format!("read {}", path.display())))?.trim().into())
+    Ok(super::read(path)?.trim().into())
 }
 
 /// Writes a file for its owner's eyes only. It appears whole or not at all.

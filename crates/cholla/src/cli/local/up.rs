@@ -71,10 +71,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     output.result(&json!({ "cluster": description, "urls": urls }), |_| {
         format!(
             "{} up. To use the cluster from another shell:\n\n  export CHOLLA_SERVER={}\n  \
-             export CHOLLA_TOKEN=$(cat '{}')\n\nCtrl-C stops it.",
+             export CHOLLA_TOKEN=$(cat {})\n\nCtrl-C stops it.",
             count(nodes as u64, "node"),
             urls[..cluster.ports.seeds()].join(","),
-            dir.join("token").display(),
+            crate::cli::quoted(&dir.join("token")),
         )
     })?;
     if nodes == 1 {

@@ -29,8 +29,7 @@ impl Polygons {
     /// Features that agree in the `property` are one region. Without it, all are.
     pub fn read(path: &Path, property: Option<&str>, are_in_degrees: bool) -> Result<Self, Error> {
         let within = |why: String| invalid(format!("in {}: {why}", path.display()));
-        let bytes = read(path)?;
-        let parsed = serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes));
+        let parsed = serde_json::from_str(&read(path)?);
         let features = match parsed.map_err(|why| within(format!("{why}; save the polygons as GeoJSON")))? {
             GeoJson::FeatureCollection(all) => all.features,
             GeoJson::Feature(feature) => vec![feature],
@@ -98,7 +97,7 @@ impl Polygons {
 fn pieces(feature: Feature, property: Option<&str>) -> Result<Vec<Piece>, String> {
     let name = match property.map(|key| (key, feature.property(key))) {
         None => String::new(),
-        Some((_, Some(JsonValue::String(name)))) => name.clone(),
+        Some((_, Some(JsonValue::String(name)))) => table::tidied(name),
         // JSON has one kind of number, so 1.0 is 1.
         Some((_, Some(JsonValue::Number(number)))) => number.to_string().trim_end_matches(".0").into(),
         Some((key, _)) => {
