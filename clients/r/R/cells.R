@@ -35,7 +35,8 @@ read_data <- function(data, uses, ..., formulas = list()) {
   dated <- character()
   read <- read_columns(data, wanted, ..., finish = function(column, found, name) {
     own <- wanted[[name]]$uses
-    if (isTRUE(found[["padded"]]) && "operand" %in% own && needs_its_zeros(name, own, formulas, data)) {
+    has_padded_levels <- "levels" %in% own && identical(found[["spelt_as"]], "numbers") && any(grepl(PADDED, found$spellings))
+    if ((isTRUE(found[["padded"]]) && "operand" %in% own || has_padded_levels && found$storage == "untyped") && needs_its_zeros(name, own, formulas, data)) {
       return(read_data(data[name], stats::setNames("text", name))[[1]])
     }
     if ("operand" %in% own) refuse_several_offsets(column, name)

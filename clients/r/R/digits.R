@@ -1,5 +1,6 @@
 # Serial numbers and codes. Doubles lose their leading zeros, and their last digits from 2^53 on. R spells only 15.
 
+PADDED <- "^0[0-9]"
 EQUALS <- c("==", "!=", "%in%", "match")
 # The calls whose result changes with a number's last digit, and those that spell it.
 TAKES_DIGITS <- c("%%", "%/%", EQUALS, "sprintf", "format", "formatC", "joint_label")
@@ -28,22 +29,25 @@ unspelt <- function(values) if (is_spelt_out(values)) suppressWarnings(as.double
 
 # Whether formulas take a file's column of codes such as 01 for text, as `substr(code, 1, 2)` and `code == "01"` do.
 needs_its_zeros <- function(name, uses, formulas, data) {
-  has_padded <- function(it) {
-    if (is.call(it) || is.vector(it, "list")) return(any(vapply(it, has_padded, NA)))
-    is_spelt_out(it) && any(grepl("^0.", it))
+  has_text <- function(it, pattern) {
+    if (is.call(it) || is.vector(it, "list")) return(any(vapply(it, has_text, NA, pattern)))
+    is_spelt_out(it) && any(grepl(pattern, it))
   }
   evaluated <- function(it) {
     scope <- list(data = data, env = environment(formulas[[1]]))
     if (has_columns(it, scope)) it else value_of(it, scope["env"])
   }
-  takes_text <- function(call) {
-    is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) ||
-      is_call_to(call, EQUALS) && has_padded(lapply(as.list(call)[-1], evaluated))
+  levels_of <- function(call) if (is_call_to(call, c("factor", "ordered"))) match.call(factor, call)$levels
+  takes_text <- function(call, pattern) {
+    sought <- if (is_call_to(call, EQUALS)) as.list(call)[-1] else c(levels_of(call))
+    is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) || has_text(lapply(sought, evaluated), pattern)
+  }
+  bears_text <- function(call) {
+    takes_text(call, "") || is_call_to(call, MAKES_LABELS) && !is.numeric(evaluated(levels_of(call)))
   }
   calls <- Filter(function(it) !is_call_to(it, "$"), unlist(lapply(formulas, calls_on, name = name)))
-  are_of_text <- vapply(calls, takes_text, NA)
-  if (!any(are_of_text)) return(FALSE)
-  if (all(uses %in% c("operand", LABELS), are_of_text | vapply(calls, is_call_to, NA, MAKES_LABELS))) return(TRUE)
+  if (!any(vapply(calls, takes_text, NA, PADDED))) return(FALSE)
+  if (all(uses %in% c("operand", LABELS), vapply(calls, bears_text, NA))) return(TRUE)
   invalid("`", name, "` has leading zeros, and is used both as text and as numbers; make one a column of its own")
 }
 

@@ -149,7 +149,20 @@ with_spelt_integers <- function(read, given, formula) {
 
 # R's own complaints about a formula and its data are refusals like any other.
 refusing <- function(result) {
-  tryCatch(result, simpleError = function(error) invalid("the formula cannot be evaluated: ", conditionMessage(error)))
+  tryCatch(
+    withCallingHandlers(result, warning = refuse_factor_as_number),
+    simpleError = function(error) invalid("the formula cannot be evaluated: ", conditionMessage(error))
+  )
+}
+
+# R only warns of `grade > 1` on a factor, and gives NA. Those rows would be dropped as if they had gaps.
+refuse_factor_as_number <- function(warning) {
+  call <- conditionCall(warning)
+  if (!is_call_to(call, c("Ops.factor", "Ops.ordered"))) return()
+  invalid(
+    "the formula computes with a factor, in ", paste0("`", vapply(as.list(call)[-1], deparse1, "", nlines = 1), "`", collapse = " and "),
+    " (", conditionMessage(warning), "); write as.numeric(as.character(...)) for its numbers, or give the column an order by ordered(..., levels)"
+  )
 }
 
 uses_at_new_sites <- function(model) {

@@ -68,18 +68,30 @@ read_points <- function(path) {
 
 # A file's only layer, or else the one that the option `table` names. GDAL would take the first.
 layer_of_points <- function(path) {
-  layers <- sf::st_layers(path)
-  names <- layers$name[!is.na(vapply(layers$geomtype, `[`, "", 1))]
-  chosen <- intersect(session[["reader"]]$options[["table"]], names)
+  names <- layers_with_sites(path)
+  chosen <- named_layer(names, session[["reader"]]$options[["table"]])
   if (length(names) > 1 && !length(chosen)) invalid(path, " has the layers ", toString(names), '; choose one with reading = list(table = "...")')
-  c(chosen, names, layers$name)[1]
+  c(chosen, names)[1]
+}
+
+# The layers that have a geometry. If none has, any may have its sites in columns.
+layers_with_sites <- function(path) {
+  layers <- sf::st_layers(path)
+  has_geometry <- !is.na(vapply(layers$geomtype, `[`, "", 1))
+  layers$name[has_geometry | !any(has_geometry)]
+}
+
+# The name matches in any case, if only one layer does.
+named_layer <- function(names, table) {
+  alike <- names[tolower(names) %in% tolower(table)]
+  if (length(alike) == 1) alike else alike[alike %in% table]
 }
 
 # Refuses measurements in a GeoPackage that lacks the named layer. New sites may have inherited that name.
 check_layer_of_points <- function(data, table) {
   if (!length(table) || !is.character(data) || !identical(ending(data), "gpkg")) return()
-  names <- sf::st_layers(data)$name
-  if (!table %in% names) invalid(data, " has no layer ", table, ", only ", toString(names), "; name one that it has")
+  names <- layers_with_sites(data)
+  if (!length(named_layer(names, table))) invalid(data, " has no layer ", table, " with sites, only ", toString(names), "; name one that it has")
 }
 
 # A file's columns that are `expected` under names in another case get those names.

@@ -1,5 +1,5 @@
-"""An unnamed last row of means must be refused though the sites fill a square, and so vary alike along both axes
-as spokes around a hub do. In the control the plot is 5% wider.
+"""An unnamed last row of means must be refused though the sites fill a square or an equilateral triangle, and so vary
+alike along both axes as spokes around a hub do. In the control the plot is 5% wider.
 """
 
 import numpy as np
@@ -7,7 +7,9 @@ import pandas as pd
 from _maps_common import FLAGS, accept_refusals, node, shell
 from verdict import verdict
 
+TRIANGLE = np.array([(along + row / 2, row * 0.75**0.5) for row in range(20) for along in range(20 - row)])
 LAYOUTS = {
+    "a triangle by GPS": lambda draw: 1000 * TRIANGLE + draw.normal(0, 5, TRIANGLE.shape),
     "a grid by GPS": lambda draw: 1000.0 * np.mgrid[:20, :20].reshape(2, -1).T + draw.normal(0, 5, (400, 2)),
     "a hypercube": lambda draw: 200 * (np.c_[draw.permutation(100), draw.permutation(100)] + draw.random((100, 2))),
 }

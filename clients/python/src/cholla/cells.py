@@ -1,5 +1,6 @@
 """Columns as the types of pandas. The cluster decides what their cells mean, by the rules of docs/data.md."""
 
+import ast
 import re
 import sys
 from collections.abc import Mapping, Sequence, Set
@@ -23,6 +24,7 @@ from pandas.api.types import (
 )
 
 from . import clocks
+from .codes import are_codes
 from .errors import InvalidInput
 from .reader import Reader, as_text
 from .sources import Source
@@ -60,10 +62,14 @@ NUMBERS = {Use.NUMBER, Use.NOISE, Use.COORDINATE, Use.TIME}
 LABELS = {Use.FACTOR, Use.NAMED_LEVELS, Use.REPLICATE}
 
 
-def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], **request: Any) -> list[Column]:
-    """Columns of the data, as numbers, moments or labels."""
+def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], expressions: Sequence[ast.expr] = (), **request: Any) -> list[Column]:
+    """Columns of the data, as numbers, moments or labels. The `expressions` are those of any formula."""
     columns = []
-    for (_, use), (column, found) in zip(uses, _read(source, [{"name": name, "uses": use} for name, use in uses], request), strict=True):
+    for (name, use), (column, found) in zip(uses, _read(source, [{"name": name, "uses": use} for name, use in uses], request), strict=True):
+        may_be_codes = Use.OPERAND in use and found.get("storage") == "untyped" and (found["holds"] == "numbers" or found["spelt_as"])
+        if may_be_codes and are_codes(name, expressions, is_padded=bool(found.get("padded")), is_number_too=bool(use - LABELS - {Use.OPERAND})):
+            columns.append(_read(source, [{"name": name, "uses": {Use.FACTOR}}], {})[0][0])
+            continue
         if Use.TERM in use and is_timedelta64_dtype(column):
             _refuse(column, "is a duration; divide it by a unit, or make the column a factor with C() in a formula")
         if Use.OPERAND in use:
@@ -106,6 +112,8 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             column = _values(column, found)
         elif wants_numbers and isinstance(column.dtype, pd.CategoricalDtype):
             column = _plain(column.astype(object))
+        if use == {Use.OPERAND} and found.get("storage") == "untyped" and _is_text(column) and _is_text(data[name]):
+            _refuse_other_zeros(column, data[name])
         if wants_numbers and use & {Use.TERM, Use.OPERAND} and not is_numeric_dtype(column):
             _refuse(column, NOT_A_NUMBER)
         # A formula may take the hour or the month of a moment, and does so in the data's time zone.
@@ -116,6 +124,14 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             column = column.dt.tz_convert(zone)
         columns.append(column)
     return columns
+
+
+def _refuse_other_zeros(column: Column, data: Column) -> None:
+    """A file's 1 may be a new code, or the data's 01 after a spreadsheet."""
+    known = set(data.unique())
+    bare = {it.lstrip("0") for it in known if it.isdigit()}
+    doubtful = [it for it in set(column.dropna().unique()) - known if it.isdigit() and it.lstrip("0") in bare]
+    _refuse(column.where(column.isin(doubtful)), "is a code of the data but for leading zeros; write them alike")
 
 
 def are_written_dates(column: Column, reader: Reader) -> bool:

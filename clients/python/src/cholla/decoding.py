@@ -92,12 +92,26 @@ def opened(
 
 def _points(path: str | PathLike[str], table: str | None) -> Any:
     """A file's only layer, or else the one that `table` names. GDAL would take the first."""
-    geopandas = extras.geographic("geopandas")
-    names = geopandas.list_layers(path).dropna()["name"].tolist()
-    if len(names) > 1 and table not in names:
+    names = layers_with_sites(path)
+    named = named_layer(names, table)
+    if len(names) > 1 and named is None:
         raise InvalidInput(f"{path} has the layers {names}; choose one with its path and reading={{'table': ...}}")
-    layer = table if table in names else next(iter(names), None)
-    return geopandas.read_file(path, layer=layer, engine="pyogrio", mixed_offsets_as_utc=False)
+    layer = named or next(iter(names), None)
+    return extras.geographic("geopandas").read_file(path, layer=layer, engine="pyogrio", mixed_offsets_as_utc=False)
+
+
+def layers_with_sites(path: str | PathLike[str]) -> list[str]:
+    """The layers that have a geometry. If none has, any may have its sites in columns."""
+    layers = extras.geographic("geopandas").list_layers(path)
+    return list(layers.dropna()["name"]) or list(layers["name"])
+
+
+def named_layer(names: Sequence[str], table: str | None) -> str | None:
+    """The name matches in any case, if only one layer does."""
+    if table is None or table in names:
+        return table
+    alike = [name for name in names if name.lower() == str(table).lower()]
+    return alike[0] if len(alike) == 1 else None
 
 
 def _chosen(raster: Any, layers: Sequence[str] | None, select: Mapping[str, Any] | None) -> Any:

@@ -109,8 +109,8 @@ def read(data: Table, reader: Reader = Reader(), expected: Iterable[Any] = ()) -
 def check_layer(data: Table, table: str | None) -> None:
     """Refuses measurements in a GeoPackage that lacks the named layer. New sites may have inherited that name."""
     if table is not None and isinstance(data, str | PathLike) and Path(data).suffix.lower() == ".gpkg":
-        if table not in (names := extras.geographic("geopandas").list_layers(data)["name"].tolist()):
-            raise InvalidInput(f"{data} has no layer {table!r}, only {names}; name one that it has")
+        if decoding.named_layer(names := decoding.layers_with_sites(data), table) is None:
+            raise InvalidInput(f"{data} has no layer {table!r} with sites, only {names}; name one that it has")
 
 
 def _held(data: Any) -> Source:

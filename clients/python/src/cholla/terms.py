@@ -92,8 +92,8 @@ class Formula:
         self._left, self._right = sides
         self._left_tokens = list(itertools.takewhile(lambda it: not _has_tilde(it), tokenize(text)))
         self._right_tokens = [it.token for it in tokenize(text)][len(self._left_tokens) :]
-        for name in (it.token for it in tokenize(text) if it.kind.value == "name" and it.token not in [*columns, geometry, *left, *right, "."]):
-            raise InvalidInput(f"there is no column {name!r}, so the formula cannot take it out; the columns are {columns}")
+        self._columns = columns
+        self._strangers = [it.token for it in tokenize(text) if it.kind.value == "name" and it.token not in [*columns, geometry, *left, *right, "."]]
         for name in left + right:
             if name not in columns and name not in TRANSFORMS and not hasattr(builtins, name):
                 raise InvalidInput(f"the formula cannot be evaluated on the columns {columns}: there is no {name!r}")
@@ -118,6 +118,11 @@ class Formula:
     def expressions(self) -> list[ast.expr]:
         """All that is no bare column, on either side."""
         return [_parsed(it.expr) for side in (self._left, self._right) for term in side for it in term.factors if it.eval_method.value == "python"]
+
+    def check_what_is_taken_out(self) -> None:
+        """Refuses a name that may be misspelt. A saved fit is not asked, since it keeps only the columns that it uses."""
+        for name in self._strangers:
+            raise InvalidInput(f"there is no column {name!r}, so the formula cannot take it out; the columns are {self._columns}")
 
     def check_is_by_row(self) -> None:
         """Refuses a term that may mean something else at new sites."""
@@ -164,9 +169,10 @@ def names_in(text: Any) -> list[Any]:
 def _without_keywords(text: str, columns: Sequence[str]) -> str:
     """Within a call, Python would take a column such as `yield` for its own word."""
     words = set(columns) & set(keyword.kwlist) - WORDS_OF_EXPRESSIONS
-    for call in [it.token for it in tokenize(text) if it.kind.value == "python"] if words else []:
-        quoted = re.sub(rf"{QUOTED}|(?<![\w.])\w+", lambda it: f"Q({name!r})" if (name := it[2] or it[0]) in words else it[0], call)
-        text = text.replace(call, quoted)
+    # From the last to the first, so that the others keep their places.
+    for call in reversed([it for it in tokenize(text) if it.kind.value == "python"] if words else []):
+        quoted = re.sub(rf"{QUOTED}|(?<![\w.])\w+", lambda it: f"Q({name!r})" if (name := it[2] or it[0]) in words else it[0], call.token)
+        text = text[: call.source_start] + text[call.source_start :].replace(call.token, quoted, 1)
     return text
 
 
@@ -233,9 +239,14 @@ def _names(node: ast.AST, use: Use) -> Iterator[tuple[str, Use]]:
         if _callee(node) == "C" and children:
             yield from _names(children[0], Use.FACTOR if len(children) == 1 else Use.NAMED_LEVELS)
             children = children[1:]
-        own = {it.arg for it in ast.walk(node) if isinstance(it, ast.arg)}
-        own |= {it.id for it in ast.walk(node) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
+        own = _own_names(node)
         yield from (it for child in children for it in _names(child, Use.OPERAND) if it[0] not in own)
+
+
+def _own_names(node: ast.AST) -> set[str]:
+    """Those that its lambdas and comprehensions bind."""
+    arguments = {it.arg for it in ast.walk(node) if isinstance(it, ast.arg)}
+    return arguments | {it.id for it in ast.walk(node) if isinstance(it, ast.Name) and isinstance(it.ctx, ast.Store)}
 
 
 def _callee(node: ast.AST) -> str | None:
@@ -323,10 +334,42 @@ def _materializer(terms: Any, frame: pd.DataFrame) -> Any:
     # NumPy's text is a factor too.
     is_factor = materializer._is_categorical
     materializer._is_categorical = lambda it: (isinstance(it, np.ndarray) and it.dtype.kind == "U") or is_factor(it)
-    if aliases:
-        evaluate = materializer._evaluate
-        materializer._evaluate = lambda text, *rest: evaluate(re.sub(QUOTED, lambda it: aliases.get(it[2], it[0]), text), *rest)
+    as_written = materializer._evaluate
+
+    def evaluate(text: str, *rest: Any) -> Any:
+        text = re.sub(QUOTED, lambda it: aliases.get(it[2], it[0]), text)
+        while apart := _call_apart(text):
+            call, name, text = apart
+            materializer.layered_context[name] = evaluate(call, *rest)[0]
+        return as_written(text, *rest)
+
+    materializer._evaluate = evaluate
     return materializer
+
+
+def _call_apart(text: str) -> tuple[str, str, str] | None:
+    """A call that must be worked out by itself, a name for it, and the expression with that name in its places.
+
+    Formulaic gives what it has learnt from the data to only one of two calls such as `center(h)`, so the other would learn anew
+    at new sites. And within such a call, its `Q` cannot see the columns.
+    """
+
+    def spelt(code: str) -> str:
+        return re.sub(r"_quoted_([0-9a-f]*)_", lambda it: f"`{bytes.fromhex(it[1]).decode()}`", code)
+
+    tree = _parsed(re.sub(QUOTED, lambda it: it[1] or f" _quoted_{it[2].encode().hex()}_ ", text))
+    calls = [it for it in ast.walk(tree) if it is not tree and hasattr(TRANSFORMS.get(_callee(it)), "__is_stateful_transform__")]
+    # One that takes a lambda's argument cannot be worked out by itself.
+    codes = [ast.unparse(it) for it in calls if _own_names(tree).isdisjoint(name for name, _ in _names(it, Use.OPERAND))]
+    if (code := next((it for it in codes if codes.count(it) > 1 or it.startswith("Q(")), None)) is None:
+        return None
+    name = f"_call_{code.encode().hex()}"
+
+    class Naming(ast.NodeTransformer):
+        def visit(self, node: ast.AST) -> ast.AST:
+            return ast.Name(name) if node in calls and ast.unparse(node) == code else self.generic_visit(node)
+
+    return spelt(code), name, spelt(ast.unparse(Naming().visit(tree)))
 
 
 def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
