@@ -310,6 +310,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A fit waited on a full node, beside idle ones](bug-search-on-a-full-node.md)
 - [A file that is slow to read held memory that others needed](bug-slow-files.md)
 - [One task held a worker for half a minute after its fit was cancelled](bug-long-task-after-cancellation.md)
+- [One analyst's long task stalled the others](bug-long-task-stalls-others.md)
 - [Quotas refused an operator's work, and maps that were already computed](bug-quotas-refuse-accepted-work.md)
 - [The clients left a fit or a dataset behind at each call](bug-clients-leave-things-behind.md)
 - [Repeated rows with replicates or time were refused as too large](bug-repeats-with-replicates.md)

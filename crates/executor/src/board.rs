@@ -10,6 +10,7 @@ use crate::duty::Duty;
 use crate::parts::parts;
 use crate::program::Program;
 use crate::run::{Run, RunStatus};
+use crate::stand_ins::Roster;
 use crate::wire::{Batch, Message, Note};
 
 /// Gang members start a little apart. Notes that come first are kept, up to this many and for this long.
@@ -79,6 +80,7 @@ pub(crate) struct Board<P: Program> {
     /// What the run served last had received.
     clock: f64,
     ticks: u64,
+    pub roster: Roster,
     pub closed: bool,
 }
 
@@ -91,6 +93,7 @@ impl<P: Program> Board<P> {
             receive_budget,
             clock: 0.0,
             ticks: 0,
+            roster: Roster::default(),
             closed: false,
         }
     }
@@ -152,11 +155,16 @@ impl<P: Program> Board<P> {
 
     /// What other nodes wait for goes first; otherwise the job that has had least.
     pub fn take_work(&mut self) -> Option<Work<P>> {
+        self.take_work_of(|_| true)
+    }
+
+    /// The same, among the owners that are `eligible`.
+    pub fn take_work_of(&mut self, eligible: impl Fn(u64) -> bool) -> Option<Work<P>> {
         if let Some(run) = self.discarded.pop() {
             return Some(Work::Discard(run));
         }
-        let claims =
-            self.entries.iter_mut().filter_map(|(&id, entry)| Some((entry.claim(self.clock)?, id, entry)));
+        let entries = self.entries.iter_mut().filter(|(_, entry)| eligible(entry.duty.owner));
+        let claims = entries.filter_map(|(&id, entry)| Some((entry.claim(self.clock)?, id, entry)));
         let ((is_routine, _), id, entry) =
             claims.min_by(|a, b| a.0.partial_cmp(&b.0).expect("times are numbers"))?;
         entry.served = entry.served.max(self.clock - MOST_CREDIT);
@@ -170,6 +178,21 @@ impl<P: Program> Board<P> {
                 Some(Work::Prepare(id, entry.me, entry.duty.clone()))
             }
         }
+    }
+
+    pub fn owner_of(&self, work: &Work<P>) -> Option<u64> {
+        let (Work::Prepare(id, ..) | Work::Compute(id, ..)) = work else { return None };
+        Some(self.entries.get(id)?.duty.owner)
+    }
+
+    pub fn has_runs_of(&self, owner: u64) -> bool {
+        self.entries.values().any(|entry| entry.duty.owner == owner)
+    }
+
+    /// The numbers and the owners of the [stand-ins](crate::stand_ins) that are to be started.
+    pub fn hire_stand_ins(&mut self) -> Vec<(usize, u64)> {
+        let waiting = self.entries.values().filter(|entry| entry.claim(self.clock).is_some());
+        waiting.filter_map(|entry| Some((self.roster.hire(entry.duty.owner)?, entry.duty.owner))).collect()
     }
 
     /// Charges worker time to a run.

@@ -3,14 +3,16 @@
 //! A graph is planned under that lock, and may take its time. The threads that serve sockets also send the node's
 //! heartbeats, so they only leave things in the [inbox](crate::inbox), and never wait for the board.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use crate::inbox::Errand;
 use crate::program::Program;
 use crate::run::TICK;
 use crate::shared::Shared;
+use crate::worker::start_stand_ins;
 
-pub(crate) fn serve<P: Program>(shared: &Shared<P>) {
+pub(crate) fn serve<P: Program>(shared: &Arc<Shared<P>>) {
     let mut tick = Instant::now() + TICK;
     loop {
         match shared.inbox.next(tick) {
@@ -22,6 +24,7 @@ pub(crate) fn serve<P: Program>(shared: &Shared<P>) {
             }
             Errand::Tick => {
                 shared.tick();
+                start_stand_ins(shared);
                 tick = Instant::now() + TICK;
             }
             Errand::Look(look) => look(&mut shared.board.lock()),
@@ -30,4 +33,5 @@ pub(crate) fn serve<P: Program>(shared: &Shared<P>) {
     }
     shared.board.lock().closed = true;
     shared.work.notify_all();
+    shared.stand_ins.notify_all();
 }

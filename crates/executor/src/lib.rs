@@ -25,6 +25,7 @@ mod parts;
 mod program;
 mod run;
 mod shared;
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 mod traffic;
@@ -64,6 +65,7 @@ impl<P: Program> Executor<P> {
             inbox: Inbox::new(config.receive_budget),
             board: Mutex::new(Board::new(config.receive_budget)),
             work: Condvar::new(),
+            stand_ins: Condvar::new(),
         });
         let weak = Arc::downgrade(&shared);
         shared.endpoint.on_parcel(move |from, head, body| {
@@ -127,7 +129,7 @@ impl<P: Program> Executor<P> {
         seen.await.ok()
     }
 
-    fn spawn(&self, name: String, serve: impl FnOnce(&Shared<P>) + Send + 'static) {
+    fn spawn(&self, name: String, serve: impl FnOnce(&Arc<Shared<P>>) + Send + 'static) {
         let (shared, thread) = (self.0.clone(), std::thread::Builder::new().name(name));
         thread.spawn(move || or_die(|| serve(&shared))).expect("a node can start its threads");
     }

@@ -21,6 +21,8 @@ pub(crate) struct Shared<P: Program> {
     pub inbox: Inbox<P>,
     pub board: Mutex<Board<P>>,
     pub work: Condvar,
+    /// [They](crate::stand_ins) wait apart from the workers, since each can take only one owner's work.
+    pub stand_ins: Condvar,
 }
 
 impl<P: Program> Shared<P> {
@@ -35,6 +37,7 @@ impl<P: Program> Shared<P> {
         if has_work {
             self.work.notify_one();
         }
+        self.stand_ins.notify_all();
     }
 
     pub fn on_parcel(&self, Arrived { from, head, body }: Arrived) {
@@ -63,6 +66,7 @@ impl<P: Program> Shared<P> {
 
     pub fn tick(&self) {
         let mut board = self.board.lock();
+        board.roster.tick(self.config.threads);
         let awaited = board.tick();
         self.release(board);
         for (run, peer) in awaited {

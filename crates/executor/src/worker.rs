@@ -1,7 +1,8 @@
 //! A worker thread's loop.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ptg::{Kernel, Outcome, Stint};
 
@@ -22,40 +23,82 @@ pub(crate) fn or_die(task: impl FnOnce()) {
 }
 
 pub(crate) fn serve<P: Program>(shared: &Shared<P>, number: usize) {
-    while let Some(work) = next_work(shared) {
-        let (run, ended) = match work {
-            Work::Prepare(run, me, duty) => (run, prepare(shared, run, me, &duty)),
-            Work::Compute(run, program, stint) => (run, compute(shared, number, run, &*program, stint)),
-            Work::Discard(run) => {
-                drop(run);
-                continue;
+    while let Some(work) = next_work(shared, number) {
+        perform(shared, number, work);
+    }
+}
+
+/// Starts any [stand-ins](crate::stand_ins) that are due. One that cannot be started is due again at the next call.
+pub(crate) fn start_stand_ins<P: Program>(shared: &Arc<Shared<P>>) {
+    let hired = shared.board.lock().hire_stand_ins();
+    for (number, owner) in hired {
+        let own = shared.clone();
+        let stand_in = move || {
+            while let Some(work) = next_work_of(&own, number, owner) {
+                perform(&own, number, work);
             }
         };
-        if let Some(output) = ended.unwrap_or_else(Some) {
-            // Nobody is listening only if the node is stopping.
-            _ = shared.events.blocking_send(Event::Ended { run, output });
+        if std::thread::Builder::new().name(format!("stand-in-{number}")).spawn(|| or_die(stand_in)).is_err()
+        {
+            shared.board.lock().roster.dismiss(number);
         }
     }
 }
 
-fn next_work<P: Program>(shared: &Shared<P>) -> Option<Work<P>> {
+fn perform<P: Program>(shared: &Shared<P>, number: usize, work: Work<P>) {
+    let (run, ended) = match work {
+        Work::Prepare(run, me, duty) => (run, prepare(shared, number, run, me, &duty)),
+        Work::Compute(run, program, stint) => (run, compute(shared, number, run, &*program, stint)),
+        Work::Discard(run) => return drop(run),
+    };
+    if let Some(output) = ended.unwrap_or_else(Some) {
+        // Nobody is listening only if the node is stopping.
+        _ = shared.events.blocking_send(Event::Ended { run, output });
+    }
+}
+
+fn next_work<P: Program>(shared: &Shared<P>, worker: usize) -> Option<Work<P>> {
     let mut board = shared.board.lock();
     while !board.closed {
-        if let Some(work) = board.take_work() {
+        let work = board.take_work();
+        let owner = work.as_ref().and_then(|work| board.owner_of(work));
+        board.roster.assign(worker, owner);
+        if work.is_some() {
             shared.release(board);
-            return Some(work);
+            return work;
         }
         shared.work.wait(&mut board);
     }
     None
 }
 
-fn prepare<P: Program>(shared: &Shared<P>, id: u64, me: usize, duty: &Duty<P>) -> Ended<P> {
+fn next_work_of<P: Program>(shared: &Shared<P>, stand_in: usize, owner: u64) -> Option<Work<P>> {
+    let mut board = shared.board.lock();
+    while !board.closed && board.roster.are_workers_held() {
+        if let Some(work) = board.take_work_of(|it| it == owner) {
+            shared.release(board);
+            return Some(work);
+        }
+        if !board.has_runs_of(owner) {
+            break;
+        }
+        shared.stand_ins.wait(&mut board);
+    }
+    board.roster.dismiss(stand_in);
+    None
+}
+
+/// A stand-in's time by the clock is left out, since all the workers count as busy meanwhile.
+fn count_busy<P: Program>(shared: &Shared<P>, worker: usize, took: Duration, used: Duration) {
+    shared.busy.add(if worker < shared.config.threads { took } else { Duration::ZERO }, used);
+}
+
+fn prepare<P: Program>(shared: &Shared<P>, worker: usize, id: u64, me: usize, duty: &Duty<P>) -> Ended<P> {
     let (started, before) = (Instant::now(), crate::thread_time());
     let place = Place { me, receive_budget: shared.config.receive_budget, busy: shared.busy.clone() };
     let start = |program| Run::new(program, me, shared.config.threads);
     let run = contain(|| (duty.prepare)(place).map(start)).map_err(P::panicked)??;
-    shared.busy.add(started.elapsed(), crate::thread_time().saturating_sub(before));
+    count_busy(shared, worker, started.elapsed(), crate::thread_time().saturating_sub(before));
     let mut board = shared.board.lock();
     board.start(id, Box::new(run));
     shared.release(board);
@@ -81,7 +124,7 @@ fn compute<P: Program>(
     };
     let (outcome, output) = contain(run).map_err(P::panicked)?;
     let (took, used) = (started.elapsed(), crate::thread_time().saturating_sub(before));
-    shared.busy.add(took, used);
+    count_busy(shared, worker, took, used);
     program.observe(Observation::Ran { worker, tile, tasks, started, took, used });
     let mut board = shared.board.lock();
     board.charge(id, took.as_secs_f64());

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::ptr;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use ptg::Room;
@@ -11,7 +11,7 @@ use tile::Original;
 use tile::watch::{self, Watch};
 
 use super::failure::Failure;
-use super::workspaces::{WORKSPACE_BYTES, Workspaces};
+use super::workspaces::{Borrower, WORKSPACE_BYTES, Workspaces};
 
 /// A task looks at the ceiling whenever it has kept this many more bytes.
 const BETWEEN_LOOKS: i64 = 1 << 20;
@@ -140,13 +140,15 @@ pub struct Allowance {
     kept: AtomicI64,
     stopped: OnceLock<Failure>,
     cache: OnceLock<Weak<dyn Cache>>,
+    /// How many workspaces its tasks have.
+    loans: AtomicUsize,
 }
 
 impl Allowance {
     /// For an attempt that was promised `admitted` bytes on this node.
     pub fn new(pool: Arc<Pool>, admitted: u64) -> Arc<Self> {
-        let (used, watched, kept, stopped, cache) = Default::default();
-        let it = Arc::new(Self { pool, admitted, used, watched, kept, stopped, cache });
+        let (used, watched, kept, stopped, cache, loans) = Default::default();
+        let it = Arc::new(Self { pool, admitted, used, watched, kept, stopped, cache, loans });
         let mut attempts = it.pool.attempts.lock().unwrap_or_else(PoisonError::into_inner);
         attempts.retain(|attempt| attempt.strong_count() > 0);
         attempts.push(Arc::downgrade(&it));
@@ -160,8 +162,8 @@ impl Allowance {
     }
 
     /// The node's workspaces, which all its runs share.
-    pub fn workspaces(&self) -> &Workspaces {
-        &self.pool.workspaces
+    pub fn workspaces(&self) -> Borrower<'_> {
+        self.pool.workspaces.for_attempt(&self.loans, self.pool.ceiling.bytes, self.pool.ceiling.resident)
     }
 
     /// Fails if the attempt has gone too far and must stop.
