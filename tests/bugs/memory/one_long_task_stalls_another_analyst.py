@@ -1,7 +1,7 @@
 """One analyst's long task held a node's only worker, and another's small evaluations waited for all of it.
 
 A map's draws are simulated in one task, which can take minutes, and also has the node's workspace.
-That broke the promise of equal time on a node's workers. A right node answers the second analyst meanwhile, and with the same bits.
+That broke the promise of equal time on a node's workers. A right node answers meanwhile, with the same bits.
 Waits are in the node's own processor seconds, so a busy machine does not add to them.
 """
 
