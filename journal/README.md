@@ -110,6 +110,7 @@ Files named `bug-*` each describe one bug and its fix. [They are listed](bugs.md
 | [named-refusals](named-refusals.md) | why a case names the refusals that it accepts |
 | [verdicts-7ef64d60](verdicts-7ef64d60.md) | a record of requests under faults, held against each promise |
 | [verdicts-1503f7b6](verdicts-1503f7b6.md) | the same, with most of the promises that it had not tried |
+| [verdicts-f8a83122](verdicts-f8a83122.md) | the same, for quotas, loans and shared files |
 | [open-leads](open-leads.md) | what may be wrong, and has no case yet |
 | [known-bugs-of-555d46dc](known-bugs-of-555d46dc.md) | what became of each of the 96 bugs and doubts that were known then |
 | [narrowed-promises](narrowed-promises.md) | which narrowed promises were restored, and why the others were not |

@@ -13,3 +13,4 @@ Only a failed checksum is damage. A part that cannot be had makes a retry as `st
 **Test.** `hangs/an_outage_is_taken_for_faulty_memory.py`. Its pause had to meet one read: it showed the bug in three runs of five, and then in none of ten. The log line that it waited for is gone.
 It now pauses two nodes of three for 70 s, when the first tasks have run. Five runs, at 0 to 50% of the way, ended with no retry.
 `hangs/a_paused_member_blames_memory_for_its_own_pause.py` pauses the two in turn, so that a request is under way. On 555d46dc it blamed memory in both of two runs.
+On f8a83122, with [one later fix](bug-each-fit-goes-through-all.md), the first case passed twenty times in a row, beside builds and other tests.
