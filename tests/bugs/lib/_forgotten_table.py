@@ -1,6 +1,7 @@
 """A table that a log knows in some way, and that becomes a lasting dataset only after the end of that log."""
 
 import contextlib
+import os
 import time
 
 from _storage_nodes import Nodes
@@ -55,7 +56,7 @@ def copies_left(nodes, path):
     return copies_in(nodes, "datasets.superseded")
 
 
-def copies_left_by_a_recovery(known_as, is_made_lasting=True):
+def copies_left_by_a_recovery(known_as, is_made_lasting=True, keeps_dates=True):
     """Recovers three nodes from one that has missed the lasting dataset."""
     with Nodes(3, seeds=3) as nodes:
         nodes.found()
@@ -69,6 +70,9 @@ def copies_left_by_a_recovery(known_as, is_made_lasting=True):
         nodes.wipe(0)
         # Node 1 stands for a holder that had no vote.
         (nodes.data(1) / "ledger.redb").write_bytes(b"")
+        if not keeps_dates:
+            for file in nodes.data(1).glob("datasets/" + "?" * 64):
+                os.removexattr(file, "user.cholla.saved")
         assert nodes.recover(2, 0).returncode == 0
         nodes.restart(2, 0, 1)
         return copies_left(nodes, path)

@@ -230,9 +230,11 @@ impl Files {
         self.save_by(move |disk| disk.save(&file.verified, date)).await
     }
 
-    /// The same for a file that has only been read. A copy that is there keeps its date.
+    /// The same for a file that has only been read. A copy that is there keeps its date, or its lack of one.
     pub async fn save_spare(&self, file: File, date: Option<Position>) -> io::Result<()> {
-        self.save_by(move |disk| disk.save(&file.verified, disk.date_of(&file.verified.hash).or(date))).await
+        let hash = file.verified.hash;
+        let date_on = move |disk: &Disk| if disk.has(&hash) { disk.date_of(&hash) } else { date };
+        self.save_by(move |disk| disk.save(&file.verified, date_on(disk))).await
     }
 
     async fn save_by(&self, write: impl FnOnce(&Disk) -> io::Result<()> + Send + 'static) -> io::Result<()> {
@@ -282,14 +284,16 @@ impl Files {
         blocking(move || turn.disk().confirm(&hash)).await
     }
 
-    /// The same, for a copy that is to count from now on. It keeps its [date](super::dates) if the disk takes no writes, or if
-    /// that date is of another history, since the folder may not have been [sorted](super::superseded) yet.
+    /// The same, for a copy that is to count from now on. Only a [date](super::dates) of this history is advanced, since the
+    /// folder may not have been [sorted](super::superseded) yet. A disk that takes no writes keeps the old one.
     pub async fn renew(&self, hash: Digest, ledger: &Ledger) -> io::Result<()> {
         let (history, now) = (ledger.lineage(), ledger.last_position());
         let turn = self.turn_to_sync().await;
         let renew = move |disk: &Disk| match history.zip(disk.date_of(&hash)) {
-            Some((history, date)) if !history.includes(date) => disk.confirm(&hash),
-            _ => disk.renew(&hash, now).or_else(|_| disk.confirm(&hash)),
+            Some((history, date)) if history.includes(date) => {
+                disk.renew(&hash, now).or_else(|_| disk.confirm(&hash))
+            }
+            _ => disk.confirm(&hash),
         };
         blocking(move || renew(turn.disk())).await
     }

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use ledger::{Digest, Error, Ledger, Lineage, bookmarked_index};
 
-use super::{Disk, Verified};
+use super::{Disk, Verified, dates};
 use crate::blocking;
 
 /// What a running node knows of its folder.
@@ -61,14 +61,17 @@ impl Sorting {
             *self = Self { sorted_in: has_seen_all.then_some(unchanged()?), strays, is_noted: false };
         }
         if self.sorted_in.is_some() && !self.is_noted {
-            let (disk, mut strays) = (disk.clone(), self.strays.clone());
+            let (own, mut strays) = (disk.clone(), self.strays.clone());
             (self.is_noted, self.strays) = blocking(move || {
                 let warn = |error: &io::Error| tracing::warn!(%error, "cannot set aside a file that the ledger does not name");
-                let aside = Disk::open(disk.folder().with_extension("superseded")).leaving_room();
-                strays.retain(|hash| set_aside(&disk, &aside, hash).inspect_err(warn).is_err());
-                (strays.is_empty() && note(&disk, history), strays)
+                let aside = Disk::open(own.folder().with_extension("superseded")).leaving_room();
+                strays.retain(|hash| set_aside(&own, &aside, hash).inspect_err(warn).is_err());
+                (strays.is_empty() && note(&own, history), strays)
             })
             .await;
+            if self.is_noted {
+                date_anew(ledger, history, disk, held).await;
+            }
         }
         condemned.retain(|hash| !self.strays.contains(hash));
         Ok(condemned)
@@ -110,6 +113,23 @@ async fn strays(
         strays.extend(held.iter().filter(|&hash| passing.contains(hash) || may_have_come_again(hash)));
     }
     Ok(strays)
+}
+
+/// Gives the files of a sorted folder dates of its `history`, if they lack them. Otherwise its next recovery would take
+/// all that came by a restore, a growth or an upgrade for strays.
+async fn date_anew(ledger: &Ledger, history: Lineage, disk: &Disk, held: &[Digest]) {
+    let (disk, mut files) = (disk.clone(), held.to_vec());
+    let paths = blocking(move || {
+        files.retain(|hash| disk.date_of(hash).is_none_or(|date| !history.includes(date)));
+        Vec::from_iter(files.iter().map(|hash| disk.path(hash)))
+    })
+    .await;
+    if !paths.is_empty()
+        && let Some(now) = dates::now(ledger).await.filter(|&now| history.includes(now))
+    {
+        let date = move |path| drop(File::open(path).and_then(|file| dates::advance(&file, Some(now))));
+        blocking(move || paths.into_iter().for_each(date)).await;
+    }
 }
 
 /// Names the history in which the folder was last sorted.
