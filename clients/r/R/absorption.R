@@ -147,7 +147,9 @@ by_reml <- function(fit) once(fit, "by_reml", {
   fit$beside <- lapply(steps_beside(fit, estimates(again$uncertainty)$covariance), moved)
   fit$wide_tail <- wide_field_tail(fit, mean)
   fit$has_short_range <- fit$wide_tail < RULED_OUT
-  if (may_hide_a_lasting_field(fit)) fit$lasting_tail <- rival_tail(fit, mean, c(time_range = diff(range(mark_of(fit, "time")))))
+  if (may_hide_a_lasting_field(fit)) {
+    fit$lasting_tail <- rival_tail(fit, mean, c(time_range = diff(range(mark_of(fit, "time")))))
+  }
   fit$memo <- list2env(list(levels = cells(fit)), parent = emptyenv())
   fit
 })
@@ -161,8 +163,8 @@ wide_field_tail <- function(fit, mean) {
   if ("range" %in% names(fit$fixed)) 0 else rival_tail(fit, mean, c(range = far))
 }
 
-# An estimate alone does not rule out this `value` of a parameter. So a fit by REML is compared with the best fit that has
-# it, for which the cluster finds its own start. This is the one-sided p-value.
+# An estimate alone does not rule out this `value` of a parameter. So a fit by REML is compared with the best fit
+# that has it, for which the cluster finds its own start. This is the one-sided p-value.
 rival_tail <- function(fit, mean, value) {
   held <- c(fit$parameters[names(fit$parameters) %in% c(names(fit$fixed), "smoothness")], value)
   rival <- replace(fit, c("fixed", "parameters"), list(held, held))

@@ -69,12 +69,14 @@ hides_effects <- function(fit, others) {
   effects <- mark_of(fit, "effects")
   if (is_estimated(fit, "effect_variance") && (is.null(effects) || takes_up(fit, effects, others))) return(TRUE)
   may_last <- function(range, variance) is_estimated(fit, range) && !isTRUE(fit$fixed[variance] == 0)
-  any(is_estimated(fit, "static_variance"), may_last("drift_range", "drift_variance"), may_last("range2", "variance2")) &&
-    takes_up_what_lasts(fit, others)
+  has_slow_term <- may_last("drift_range", "drift_variance") || may_last("range2", "variance2")
+  (has_slow_term || is_estimated(fit, "static_variance")) && takes_up_what_lasts(fit, others)
 }
 
 # Each replicate has a field of its own.
 takes_up_what_lasts <- function(fit, others) takes_up(fit, paste(site_labels(fit), mark_of(fit, "replicate")), others)
 
 # Only the changes at each site then show whether its level is the field's.
-may_hide_a_lasting_field <- function(fit, others = NULL) is_estimated(fit, "time_range") && takes_up_what_lasts(fit, others)
+may_hide_a_lasting_field <- function(fit, others = NULL) {
+  is_estimated(fit, "time_range") && takes_up_what_lasts(fit, others)
+}

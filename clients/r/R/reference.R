@@ -58,7 +58,7 @@ reference <- function(fit, others, restricted = by_reml(fit)) {
   c(against(levels), list(is_bound = wide$is_bound, if_wide = wide, wide_tail = min(restricted$wide_tail, RULED_OUT)))
 }
 
-# The same for a p-value, which is no less than any `lasting_tail`: that of a field which could give the sites any levels.
+# The same for a p-value, which is no less than any `lasting_tail`: that of a field which could mimic the term.
 reference_of_test <- function(fit, others, restricted = by_reml(fit)) {
   if (hides_effects(fit, others)) return(list(withheld = HIDDEN))
   if (!may_hide_a_lasting_field(fit, others)) return(reference(fit, others, restricted))
@@ -104,7 +104,8 @@ tail_against <- function(against, statistic, df, second) {
   if (!is.null(against$withheld)) return(against$withheld)
   tail_of <- function(against) stats::pf(statistic * against$scale / df, df, against$df, lower.tail = FALSE)
   # A test that has ruled out a field is no more certain than that ruling, unless it would hold in that field too.
-  tail <- max(tail_of(against), against$lasting_tail, if (length(against$if_wide)) min(against$wide_tail, tail_of(against$if_wide)))
+  if_wide <- if (length(against$if_wide)) min(against$wide_tail, tail_of(against$if_wide))
+  tail <- max(tail_of(against), against$lasting_tail, if_wide)
   least <- stats::pchisq(statistic, df, lower.tail = FALSE)
   if (!isTRUE(against$is_bound) || !isTRUE(tail > DECISIVE && least < min(DECISIVE, tail / FAR_APART))) return(tail)
   if (isTRUE(second < DECISIVE)) second else UNDECIDED
