@@ -69,8 +69,8 @@ hides_effects <- function(fit, others) {
   effects <- mark_of(fit, "effects")
   if (is_estimated(fit, "effect_variance") && (is.null(effects) || takes_up(fit, effects, others))) return(TRUE)
   may_last <- function(range, variance) is_estimated(fit, range) && !isTRUE(fit$fixed[variance] == 0)
-  has_slow_term <- may_last("drift_range", "drift_variance") || may_last("range2", "variance2")
-  (has_slow_term || is_estimated(fit, "static_variance")) && takes_up_what_lasts(fit, others)
+  has_slow_term <- any(may_last("drift_range", "drift_variance"), may_last("range2", "variance2"))
+  any(has_slow_term, is_estimated(fit, "static_variance")) && takes_up_what_lasts(fit, others)
 }
 
 # Each replicate has a field of its own.
