@@ -337,6 +337,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pause was charged to the quota of seconds](bug-pause-charged.md)
 - [A map counts twice against the quota while it is stored](bug-map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](bug-draws-and-the-seconds-quota.md)
+- [Draws are charged only part of their time (open)](bug-draws-are-undercharged.md)
 
 ### Later bugs, of any subject
 
