@@ -5,6 +5,7 @@
 **Cause.** The recovered node [kept both objections](bug-objection-forgotten.md), but did not know which log was longer. A new recovery starts without objections.
 
 **Fix.** Each objector says where its log ends, and the refusal names the longest (`ledger/src/dissent.rs`). A node that cannot read the recovery is named before any, since it may have the most.
+The log, which advised recovering from each objector as it came, now refers to that refusal.
 An objector that runs f8a83122 does not say where its log ends, and ranks last. So keep all survivors running while you recover.
 
 **Test.** `lost-data/following_the_advice_forgets_a_second_objector`.

@@ -196,7 +196,11 @@ impl Dissent {
         self.objectors.send_if_modified(|objectors| match objectors.get(&from) {
             _ if !ours.is_unused() => !std::mem::take(objectors).is_empty(),
             None | Some(Objection::Unread) if objects && can_stop => {
-                tracing::error!("{}", Error::LongerLog(from));
+                // Another objector may have more, so this gives no advice of its own.
+                tracing::error!(
+                    "the node at {from} has saved results that `cholla recover` did not keep; keep it running, and \
+                     ask this node's /v1/ready which log is the longest"
+                );
                 objectors.insert(from, Objection::LongerLog(None));
                 true
             }

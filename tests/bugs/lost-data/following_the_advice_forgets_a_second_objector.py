@@ -33,6 +33,9 @@ def state(shorter, longer):
         wait_until(lambda: len(named_in(nodes.log(0).read_text())) == 2, "both objections")
         time.sleep(5)
         nodes.kill(0, shorter, longer)
+        lines = nodes.log(0).read_text().splitlines()
+        if any(named_in(line) == [shorter] for line in lines if "ERROR" in line and "recover from its folder" in line):
+            return "left out by the log's advice"
         nodes.start(0)
         (named,) = wait_until(lambda: named_in(readiness(nodes, 0)), "the advice")
         assert nodes.recover(named, 0, 3).returncode == 0
