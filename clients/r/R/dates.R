@@ -63,7 +63,8 @@ letters_rank_rightly <- function(call, other, name, text) {
   marks <- shapes_of(written)
   shapes <- shapes_of(text)
   # Where one is the start of the other, the shorter comes first, even if the rest is all zeros.
-  is_alike <- all(startsWith(shapes, marks) | startsWith(marks, shapes) & grepl("^[ T:.0]*[1-9]", substring(written, nchar(shapes) + 1)))
+  has_more <- grepl("^[ T:.0]*[1-9]", substring(written, nchar(shapes) + 1))
+  is_alike <- all(startsWith(shapes, marks) | startsWith(marks, shapes) & has_more)
   from_midnight <- if (identical(call[[2]], as.name(name))) c("<", ">=") else c(">", "<=")
   is_same <- is.character(other) && length(shapes_of(c(other, text))) == 1
   is_alike && startsWith(marks, "0000") && (is_same || all(nchar(text) == 10) || is_call_to(call, from_midnight))
@@ -77,7 +78,8 @@ with_meant_dates <- function(data, names, formulas) {
     if (!length(calls)) next
     others <- lapply(calls, compared_with, name, list(data = data, env = environment(formulas[[1]])))
     # `%in%` does not read text as moments.
-    need_dates <- vapply(calls, is_call_to, NA, CALENDAR) | vapply(others, is_plain_moment, NA) & !vapply(calls, is_call_to, NA, "%in%")
+    meet_moments <- vapply(others, is_plain_moment, NA) & !vapply(calls, is_call_to, NA, "%in%")
+    need_dates <- vapply(calls, is_call_to, NA, CALENDAR) | meet_moments
     if (all(vapply(others, inherits, NA, "POSIXt"))) data[[name]] <- beside_moments(data[[name]], name)
     if (!is.character(data[[name]])) next
     moments <- if (all(need_dates)) as_times(data[[name]], name)
@@ -91,7 +93,9 @@ with_meant_dates <- function(data, names, formulas) {
   data
 }
 
-all_rank_rightly <- function(calls, others, name, text) all(unlist(Map(ranks_rightly, calls, others, MoreArgs = list(name, text))))
+all_rank_rightly <- function(calls, others, name, text) {
+  all(unlist(Map(ranks_rightly, calls, others, MoreArgs = list(name, text))))
+}
 
 # New sites, whose dates must compare as rightly as those that the `terms` have `learnt` as text.
 with_dates_like <- function(learnt, data, terms) {
@@ -101,7 +105,8 @@ with_dates_like <- function(learnt, data, terms) {
     if (!length(calls) || !all_rank_rightly(calls, others, name, learnt[[name]])) next
     if (all(vapply(others, inherits, NA, "POSIXt"))) data[[name]] <- without_t(data[[name]])
     if (!all_rank_rightly(calls, others, name, c(learnt[[name]], data[[name]]))) {
-      invalid("the formula would compare the dates `", name, "` as text; write those of the new sites like the data's ", learnt[[name]][1])
+      advice <- paste("write those of the new sites like the data's", learnt[[name]][1])
+      invalid("the formula would compare the dates `", name, "` as text; ", advice)
     }
   }
   data

@@ -27,6 +27,8 @@ is_spelt_out <- function(values) is.character(values) || is.factor(values)
 
 unspelt <- function(values) if (is_spelt_out(values)) suppressWarnings(as.double(as.character(values))) else values
 
+levels_named_by <- function(call) if (is_call_to(call, c("factor", "ordered"))) match.call(factor, call)$levels
+
 # Whether formulas take a file's column of codes such as 01 for text, as `substr(code, 1, 2)` and `code == "01"` do.
 needs_its_zeros <- function(name, uses, formulas, data) {
   has_text <- function(it, pattern) {
@@ -37,13 +39,12 @@ needs_its_zeros <- function(name, uses, formulas, data) {
     scope <- list(data = data, env = environment(formulas[[1]]))
     if (has_columns(it, scope)) it else value_of(it, scope["env"])
   }
-  levels_of <- function(call) if (is_call_to(call, c("factor", "ordered"))) match.call(factor, call)$levels
   takes_text <- function(call, pattern) {
-    sought <- if (is_call_to(call, EQUALS)) as.list(call)[-1] else c(levels_of(call))
+    sought <- if (is_call_to(call, EQUALS)) as.list(call)[-1] else c(levels_named_by(call))
     is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) || has_text(lapply(sought, evaluated), pattern)
   }
   bears_text <- function(call) {
-    takes_text(call, "") || is_call_to(call, MAKES_LABELS) && !is.numeric(evaluated(levels_of(call)))
+    takes_text(call, "") || is_call_to(call, MAKES_LABELS) && !is.numeric(evaluated(levels_named_by(call)))
   }
   calls <- Filter(function(it) !is_call_to(it, "$"), unlist(lapply(formulas, calls_on, name = name)))
   if (!any(vapply(calls, takes_text, NA, PADDED))) return(FALSE)

@@ -1,8 +1,10 @@
-"""A file has `2024-03-14 13:00:00 +01:00`, as the EEA writes, and a formula only compares that with "2024-03-14T12:00:00+01:00".
-Python and R rank the space against the `T`, so all that day counts as earlier (P97; data.md: "Dates in text are dates to a
-formula that only compares them"). With plain "2024-03-14T12:00:00" Python is right and R wrong.
+"""A file has `2024-03-14 13:00:00 +01:00`, as the EEA writes, and a formula only compares that with
+"2024-03-14T12:00:00+01:00". Python and R rank the space against the `T`, so all that day counts as earlier (P97;
+data.md: "Dates in text are dates to a formula that only compares them"). With plain "2024-03-14T12:00:00" Python is
+right and R wrong.
 
-Only the first ten characters must be alike (comparisons.py:39, dates.R:44), and `is_plain_moment` (dates.R:8) lacks the `T`.
+Only the first ten characters must be alike (comparisons.py:39, dates.R:44), and `is_plain_moment` (dates.R:8) lacks
+the `T`.
 """
 
 import cholla

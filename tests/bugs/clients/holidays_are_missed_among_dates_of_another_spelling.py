@@ -1,6 +1,6 @@
-"""A file has dates such as 03/15/2024, as the EPA's daily data does. `day %in% holidays` in R, even with `as.Date`, and
-`day.isin([...])` in Python match none of them, in silence if the term has another part. `==` is right (P97; data.md: "Dates in
-text are dates to a formula that only compares them").
+"""A file has dates such as 03/15/2024, as the EPA's daily data does. `day %in% holidays` in R, even with `as.Date`,
+and `day.isin([...])` in Python match none of them, in silence if the term has another part. `==` is right (P97;
+data.md: "Dates in text are dates to a formula that only compares them").
 
 Neither counts as a comparison (clients/r/R/dates.R:14, clients/python/src/cholla/comparisons.py:15).
 """

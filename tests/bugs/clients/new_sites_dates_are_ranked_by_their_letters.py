@@ -1,5 +1,6 @@
-"""Where the data's dates stay text because their letters rank rightly, new sites in another spelling are ranked by their
-letters too, in silence (P97, N61). With `at >= "...Z"`, Python and R map the same moments wrongly if they have a local offset.
+"""Where the data's dates stay text because their letters rank rightly, new sites in another spelling are ranked by
+their letters too, in silence (P97, N61). With `at >= "...Z"`, Python and R map the same moments wrongly if they have
+a local offset.
 
 `ranks_rightly` sees only the data (dates.R:64, data.py:150). New text passes unchecked (cells.R:192, cells.py:140).
 """
@@ -31,7 +32,9 @@ def in_python(name):
 with node() as folder:
     table.to_csv(folder / "data.csv", index=False, date_format="%FT%TZ")
     new.to_csv(folder / "alike.csv", index=False, date_format="%FT%TZ")
-    new.assign(at=new["at"].dt.tz_convert("America/Los_Angeles").map(pd.Timestamp.isoformat)).to_csv(folder / "local.csv", index=False)
+    new.assign(at=new["at"].dt.tz_convert("America/Los_Angeles").map(pd.Timestamp.isoformat)).to_csv(
+        folder / "local.csv", index=False
+    )
     for door, means in {"R": in_r, "Python": in_python}.items():
         assert np.allclose(means("alike.csv"), right), "the control"
         findings.means(door, means("local.csv"), right)

@@ -1,5 +1,5 @@
-"""The data has codes such as "06" as text, and the file of new sites has lost their zeros. With `code.isin([...])`, Python
-maps those sites as of another code, in silence (P97, N61). 7c9f1440 refuses this in R only.
+"""The data has codes such as "06" as text, and the file of new sites has lost their zeros. With `code.isin([...])`,
+Python maps those sites as of another code, in silence (P97, N61). 7c9f1440 refuses this in R only.
 
 An operand's unknown text passes as it is (clients/python/src/cholla/cells.py:140).
 """
@@ -19,5 +19,7 @@ with node() as folder:
     table.astype({"code": int}).to_csv(folder / "without.csv", index=False)
     model = cholla.Model(table, 'value ~ I(code.isin(["06", "36"]))')
     assert np.allclose(model.predict(PARAMETERS, folder / "with.csv").mean, right), "the control"
-    findings.means("without zeros", unless_refused(lambda: model.predict(PARAMETERS, folder / "without.csv").mean), right)
+    findings.means(
+        "without zeros", unless_refused(lambda: model.predict(PARAMETERS, folder / "without.csv").mean), right
+    )
 verdict(findings.is_bug, findings.seen)

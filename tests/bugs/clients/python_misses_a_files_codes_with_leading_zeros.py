@@ -1,5 +1,5 @@
-"""A CSV file has states such as "06", as the EPA writes. Python's `I(state.isin(["06", "36"]))` matches no "06", in silence,
-where R fits the same file rightly (P97, N60). So does `state.astype(str)`, and `site.astype(str).str[:2]`.
+"""A CSV file has states such as "06", as the EPA writes. Python's `I(state.isin(["06", "36"]))` matches no "06", in
+silence, where R fits the same file rightly (P97, N60). So does `state.astype(str)`, and `site.astype(str).str[:2]`.
 
 The column becomes integers (clients/python/src/cholla/cells.py:73). R's `needs_its_zeros` has no twin in Python.
 """
@@ -25,5 +25,9 @@ with node() as folder:
     for term, column in TERMS.items():
         right = Dense(table, design=np.c_[np.ones(60), column]).loglik
         assert agrees(cholla.Model(folder / "data.parquet", f"value ~ {term}").loglik(PARAMETERS), right), "the control"
-        findings.loglik(term, unless_refused(lambda: cholla.Model(folder / "data.csv", f"value ~ {term}").loglik(PARAMETERS)), right)
+        findings.loglik(
+            term,
+            unless_refused(lambda term=term: cholla.Model(folder / "data.csv", f"value ~ {term}").loglik(PARAMETERS)),
+            right,
+        )
 verdict(findings.is_bug, findings.seen)

@@ -16,7 +16,10 @@ design = np.c_[np.ones(60), ranks > 0]
 MEANS = 'data <- cholla_read("data.parquet"); {}; predict(cholla(value ~ I({} > 1), data, fixed = p), data)$mean'
 with node() as folder:
     table.to_parquet(folder / "data.parquet")
-    for change, operand in ("NULL", "as.numeric(as.character(grade))"), ("data$grade <- ordered(data$grade, 1:3)", "grade"):
+    for change, operand in (
+        ("NULL", "as.numeric(as.character(grade))"),
+        ("data$grade <- ordered(data$grade, 1:3)", "grade"),
+    ):
         found = r(folder, MEANS.format(change, operand))
         findings.means(operand, found, Dense(table, design=design).predict(table, design)[0])
     for term in "ifelse(x > 525e3, grade * 2, y)", "I(grade > 1)", "I(ordered(grade) > 1 & grade + 1 > 2)":

@@ -1,8 +1,8 @@
-"""R fits `I(at >= as.POSIXct(...))` rightly on moments such as 2024-03-14T15:30:00, but maps new sites that are written
-alike as of their midnights, in silence (P97, N61).
+"""R fits `I(at >= as.POSIXct(...))` rightly on moments such as 2024-03-14T15:30:00, but maps new sites that are
+written alike as of their midnights, in silence (P97, N61).
 
-48e813ac's `beside_moments` (clients/r/R/dates.R:73) takes the `T` out of the data only. New sites' text passes as it is
-(cells.R:192), and one new time makes R drop the hours of all.
+48e813ac's `beside_moments` (clients/r/R/dates.R:73) takes the `T` out of the data only. New sites' text passes as it
+is (cells.R:192), and one new time makes R drop the hours of all.
 """
 
 import numpy as np
@@ -21,7 +21,8 @@ right = Dense(table, design=design).predict(new, new_design)[0]
 def means(spelling):
     table.to_csv(folder / "data.csv", index=False, date_format=spelling)
     new.to_csv(folder / "new.csv", index=False, date_format=spelling)
-    return r(folder, 'predict(cholla(value ~ I(at >= as.POSIXct("2024-03-14 12:00")), "data.csv", fixed = p), "new.csv")$mean')
+    formula = 'value ~ I(at >= as.POSIXct("2024-03-14 12:00"))'
+    return r(folder, f'predict(cholla({formula}, "data.csv", fixed = p), "new.csv")$mean')
 
 
 with node() as folder:

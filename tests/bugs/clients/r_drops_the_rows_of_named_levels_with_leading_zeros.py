@@ -1,6 +1,6 @@
-"""With `factor(state, levels = c("36", "48", "01", "06"))`, spelt as the CSV file does, R drops all rows of 01 and 06 as if
-they had gaps, and fits the other half (P97, N60). And `I(state == "06" | state == "36")` is refused as "used both as text and
-as numbers", which it is not.
+"""With `factor(state, levels = c("36", "48", "01", "06"))`, spelt as the CSV file does, R drops all rows of 01 and 06
+as if they had gaps, and fits the other half (P97, N60). And `I(state == "06" | state == "36")` is refused as "used
+both as text and as numbers", which it is not.
 
 The use "levels" makes the codes numbers (clients/r/R/cells.R:149), and `needs_its_zeros` is asked only for operands
 (cells.R:38). It counts a comparison with "36" as one with a number (digits.R:41).

@@ -1,7 +1,7 @@
 """A saved fit, polygons and the operator's token were refused or misread after a byte order mark (B8).
 
-`--keep`, `--regions` and `--weights` minded a header's case, and two spellings of one name made two regions of polygons.
-The command that `cholla up` prints broke at an apostrophe in its folder's name.
+`--keep`, `--regions` and `--weights` minded a header's case, and two spellings of one name made two regions of
+polygons. The command that `cholla up` prints broke at an apostrophe in its folder's name.
 """
 
 import json
@@ -15,7 +15,9 @@ from verdict import verdict
 
 
 def regions(fit, *flags):
-    printed = shell("predict", "data.csv", "--fit", fit, "--regions", "name", "--seed", 1, "--regions-out", "out.csv", *flags)
+    printed = shell(
+        "predict", "data.csv", "--fit", fit, "--regions", "name", "--seed", 1, "--regions-out", "out.csv", *flags
+    )
     return printed and Path("out.csv").read_text()
 
 
@@ -33,7 +35,8 @@ def of_sites(header):
     return regions("fit.json", "--at", "new.csv", "--weights", "people", "--keep", "name", "--out", "map.csv")
 
 
-findings, token = Findings(), "an operator's own long token".replace(" ", "-")
+accept_refusals("not a finished fit", "no column is named")
+findings, token = Findings(), "a-long-token-that-the-operator-chose"
 with scene():
     write("data.csv", text(ROWS))
     write("fit.json", run("fit", "data.csv", "--json").stdout)
@@ -48,7 +51,9 @@ with scene():
         try:
             exports = (line.strip() for line in up.stdout if "export" in line)
             os.environ.update(CHOLLA_SERVER=next(exports).partition("=")[2], CHOLLA_TOKEN=token)
-            findings.note(status := subprocess.run(["sh", "-c", next(exports)]).returncode, f"the export exits with {status}")
+            findings.note(
+                status := subprocess.run(["sh", "-c", next(exports)]).returncode, f"the export exits with {status}"
+            )
             findings.note(status := run("status").returncode, f"`status` with the token exits with {status}")
         finally:
             up.terminate()

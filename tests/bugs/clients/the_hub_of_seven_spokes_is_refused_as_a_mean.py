@@ -1,5 +1,5 @@
-"""A source amid 7 or 9 evenly turned spokes of samplers is refused as a row of means, if its value happens to be the others'
-mean to one decimal. No option settles that (P83, N58). 555d46dc reads it.
+"""A source amid 7 or 9 evenly turned spokes of samplers is refused as a row of means, if its value happens to be the
+others' mean to one decimal. No option settles that (P83, N58). 555d46dc reads it.
 
 24a0bf1b's LOPSIDED (crates/table/src/sums.rs:24, in `is_star`) passes only three or five spokes.
 """
@@ -23,6 +23,6 @@ findings = Findings()
 with node():
     cholla.Model(star(5), "value ~ 1").loglik(PARAMETERS)  # The control.
     for spokes in (7, 9):
-        found = unless_refused(lambda: cholla.Model(star(spokes), "value ~ 1").loglik(PARAMETERS))
+        found = unless_refused(lambda spokes=spokes: cholla.Model(star(spokes), "value ~ 1").loglik(PARAMETERS))
         findings.loglik(f"{spokes} spokes", found, Dense(star(spokes)).loglik)
 verdict(findings.is_bug, findings.seen)

@@ -18,7 +18,9 @@ def are_codes(name: str, trees: Sequence[ast.expr], *, is_padded: bool, is_numbe
     steps = [step for tree in trees for step in _steps(name, tree)]
     if not any(_has_digits(others) or (is_padded and _spells(method, others)) for method, others in steps):
         return False
-    if is_number_too or not all(_has_digits(others) or _spells(method, others) or method == "C" for method, others in steps):
+    if is_number_too or not all(
+        _has_digits(others) or _spells(method, others) or method == "C" for method, others in steps
+    ):
         cells = "has leading zeros" if is_padded else "holds digits"
         raise InvalidInput(f"{name!r} {cells}, and is used both as text and as numbers; make one a column of its own")
     return True

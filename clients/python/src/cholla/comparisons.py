@@ -39,9 +39,14 @@ def ranks_rightly(text: "pd.Series[Any]", trees: Sequence[ast.expr]) -> bool:
         shape, offsets = re.sub(r"\d", "0", written), _offsets([written])
         if operator in ORDERS:
             # Where one is the start of the other, the shorter comes first, even if the rest is all zeros.
-            is_alike = all(it.startswith(shape) or (shape.startswith(it) and re.match("[ T:.0]*[1-9]", written[len(it) :])) for it in shapes)
+            is_alike = all(
+                it.startswith(shape) or (shape.startswith(it) and re.match("[ T:.0]*[1-9]", written[len(it) :]))
+                for it in shapes
+            )
             are_ties_right = operator in (ast.Lt, ast.GtE) or set(map(len, shapes)) <= {8, 10} or shapes == {shape}
-            if not (shape.startswith("0000") and is_alike and are_ties_right) or (offsets and _offsets(moments) - offsets):
+            if not (shape.startswith("0000") and is_alike and are_ties_right) or (
+                offsets and _offsets(moments) - offsets
+            ):
                 return False
         elif _is_date(other) and (shapes - {shape} or offsets - _offsets(moments)):
             return False
