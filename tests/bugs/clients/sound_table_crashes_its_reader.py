@@ -52,5 +52,5 @@ with (
     found = refusals(Path(name), 400_000)
 verdict(
     bool(found),
-    f"{len(found)} of {TRIES} reads of sound files of 400,000 rows were refused as damaged {set(found)}; none should be",
+    f"{len(found)} of {TRIES} reads of sound files were refused as damaged {set(found)}; none should be",
 )
