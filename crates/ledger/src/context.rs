@@ -25,6 +25,7 @@ use crate::disk::folder::Folder;
 use crate::disk::store::Store;
 use crate::dissent::Dissent;
 use crate::identity::ClusterId;
+use crate::raft::LogId;
 use crate::voter::Voter;
 use crate::wire::{Request, Service, decode, encode};
 
@@ -47,11 +48,17 @@ impl Warning {
 struct Greeting {
     from: SocketAddr,
     directory: Directory,
-    /// The recovery that the sender refuses.
+    /// The recovery that the sender refuses, or else its own, if an objection has stopped that.
     refused: Option<Lineage>,
     /// In an answer: the sender has a leader, and has not followed the caller into its recovery.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     works_on: bool,
+    /// In an answer to a new recovery: the sender has not been able to open its file, which may have a longer log.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    cannot_compare: bool,
+    /// In an answer to the node of a stopped recovery: where the sender's log ends.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    log_end: Option<LogId>,
 }
 
 /// A node that has offered its log to the gate.
@@ -85,6 +92,8 @@ pub struct Context {
     pub disk: DiskId,
     pub dir: PathBuf,
     pub has_a_new_folder: bool,
+    /// Whether the ledger's file is closed, and its disk was full when it was last tried.
+    pub lacks_room: AtomicBool,
     /// The index at which the folder's log ended when the node started.
     pub end_at_start: Option<u64>,
     /// The cluster that the node's key names. A cluster of one has no key.
@@ -119,8 +128,6 @@ pub struct Context {
     pub dissent: Dissent,
     /// When a node last refused to work with this one, and what to tell clients of that.
     refusal: Mutex<Option<(Instant, crate::Error)>>,
-    /// When a node last could not read this one's new recovery.
-    unread: Mutex<Option<Instant>>,
     stranger: Warning,
     pub stop: CancellationToken,
 }
@@ -135,6 +142,7 @@ impl Context {
             disk: folder.disk(),
             dir: folder.dir().to_owned(),
             has_a_new_folder: folder.is_new,
+            lacks_room: AtomicBool::new(folder.lacks_room),
             end_at_start: folder.store.as_ref().and_then(|store| Some(store.contents().last_log_id()?.index)),
             cluster: folder.cluster(),
             has_read_folder: AtomicBool::default(),
@@ -153,7 +161,6 @@ impl Context {
             health: Mutex::default(),
             dissent: Dissent::default(),
             refusal: Mutex::default(),
-            unread: Mutex::default(),
             stranger: Warning::default(),
             stop: CancellationToken::new(),
         }
@@ -169,7 +176,15 @@ impl Context {
 
     fn greeting(&self) -> Greeting {
         let directory = self.directory.borrow().clone();
-        Greeting { from: self.address, directory, refused: self.dissent.refused(), works_on: false }
+        let refused = self.dissent.refused().or_else(|| self.dissent.stopped_here());
+        Greeting {
+            from: self.address,
+            directory,
+            refused,
+            works_on: false,
+            cannot_compare: false,
+            log_end: None,
+        }
     }
 
     /// Whether a leader has lately answered this node's heartbeat.
@@ -179,17 +194,33 @@ impl Context {
 
     /// Takes in a greeting, and returns whether the two nodes may work together.
     fn meet(&self, theirs: &Greeting) -> bool {
+        self.dissent.note_stop(&theirs.directory, theirs.refused);
         let contested = self.dissent.note_contest(&theirs.directory, theirs.refused);
-        if theirs.works_on || contested.is_some_and(|recovery| self.has_only_heard_of(recovery)) {
+        if theirs.works_on || contested.is_some_and(|recovery| self.is_free_to_leave(recovery)) {
             self.turn_back_to(&theirs.directory);
         } else if !self.dissent.refuses(self.address, &self.directory, &theirs.directory)
             && !self.leaves_it_to_the_voters(&theirs.directory)
+            && !self.stays_out_of_a_stopped_recovery(&theirs.directory)
             && !self.dissent.is_contested(&theirs.directory, self.config.failure_timeout)
         {
             self.learn(&theirs.directory);
         }
         self.dissent.hear(&self.directory, theirs.from, theirs.directory.lineage, theirs.refused);
         theirs.directory.lineage.is_none() || theirs.directory.lineage == self.directory.borrow().lineage
+    }
+
+    /// A node that has no more than our recovery may not have joined it yet, since it stays out of one that is stopped.
+    fn note_answer(&self, dialled: SocketAddr, theirs: &Greeting) {
+        if self.dissent.objectors().is_empty() || theirs.cannot_compare {
+            return;
+        }
+        let ours = self.directory.borrow().clone();
+        let has_no_more = theirs.directory.lineage == ours.lineage
+            || (theirs.refused.is_none() && theirs.directory.gives_way_to(&ours));
+        self.dissent.note_read(dialled, has_no_more && theirs.from == dialled);
+        if let Some(last) = theirs.log_end {
+            self.dissent.note_log_end(theirs.from, last);
+        }
     }
 
     /// A node without a vote does not leave a living leader for a recovery that the leader may yet stop, or for a rival.
@@ -203,11 +234,18 @@ impl Context {
             && ours.lineage.zip(theirs.lineage).is_some_and(is_in_doubt)
     }
 
-    /// Whether this node is in a recovery by hearsay alone: it started without a log, and has none.
-    /// The cluster that refuses that recovery may need this node before it can have a leader.
-    fn has_only_heard_of(&self, recovery: Lineage) -> bool {
+    /// A node of a history that has had a leader may be needed there. One of a rival recovery gives way, and so waits too.
+    fn stays_out_of_a_stopped_recovery(&self, theirs: &Directory) -> bool {
+        let is_stopped = self.dissent.is_stopped(theirs.lineage, self.config.failure_timeout);
+        let ours = self.directory.borrow();
+        is_stopped && theirs.is_unused() && ours.lineage.is_some() && !ours.is_unused()
+    }
+
+    /// Whether this node is in a recovery that cannot have relied on it. It has no log, and either started without one or knows
+    /// that the recovery is stopped. The cluster that refuses that recovery may need this node before it can have a leader.
+    fn is_free_to_leave(&self, recovery: Lineage) -> bool {
         let store = self.store.lock().clone();
-        self.end_at_start.is_none()
+        (self.end_at_start.is_none() || self.dissent.is_stopped(Some(recovery), self.config.failure_timeout))
             && store.is_some_and(|store| store.contents().last_log_id().is_none())
             && self.directory.borrow().lineage == Some(recovery)
     }
@@ -268,13 +306,12 @@ impl Context {
             }
         })?;
         if reply.is_empty() && self.directory.borrow().is_a_new_recovery() {
-            *self.unread.lock() = Some(Instant::now());
-            let why = "it cannot read this recovery; if it runs an earlier release, upgrade it".into();
-            self.note_refusal(crate::Error::Refused { node: to, why });
+            self.dissent.note_unread(to);
         }
         let (theirs, answer): (Greeting, Option<A>) =
             decode(&reply).map_err(|_| transport::Error::Stranger)?;
         let answer = self.meet(&theirs).then_some(answer).flatten();
+        self.note_answer(to, &theirs);
         if theirs.from != to && (!to_a_seed || self.could_count_as_a_vote(to, service)) {
             if self.stranger.is_due() {
                 tracing::error!(dialled = %to, answered = %theirs.from, "a node's address leads to another; mend its --advertise");
@@ -295,11 +332,6 @@ impl Context {
         let is_voter = self.directory.borrow().voters.contains(&dialled);
         let store = self.store.lock().clone();
         matches!(service, Service::Raft | Service::Snapshots) || is_voter || store.is_some_and(is_in_log)
-    }
-
-    /// Whether a node of an earlier release is about, which cannot object to this recovery even if its log is longer.
-    pub fn is_recovery_unread(&self) -> bool {
-        self.unread.lock().is_some_and(|at| at.elapsed() < self.config.failure_timeout)
     }
 
     pub fn note_refusal(&self, refusal: crate::Error) {
@@ -345,10 +377,11 @@ impl Context {
         self.endpoint.serve(service as u8, move |_, request| {
             let context = context.upgrade().filter(|context| !context.stop.is_cancelled());
             async move {
-                let (Some(context), Ok((theirs, question))) = (context, decode::<(Greeting, Q)>(&request))
-                else {
-                    return Bytes::new();
-                };
+                // An empty reply would say that this node, which is stopping, cannot read the call.
+                let Some(context) = context else { return encode(&()) };
+                let Ok((theirs, question)) = decode::<(Greeting, Q)>(&request) else { return Bytes::new() };
+                let cannot_compare =
+                    theirs.directory.is_a_new_recovery() && !context.has_read_folder.load(Ordering::Acquire);
                 let is_welcome = context.meet(&theirs);
                 if !is_welcome && theirs.refused.is_none() && context.would_replace(&theirs.directory) {
                     let (context, caller) = (context.clone(), theirs.from);
@@ -358,8 +391,11 @@ impl Context {
                 }
                 let lineage = context.directory.borrow().lineage;
                 let answer = if is_welcome { handler(context.clone(), question).await } else { None };
-                let mut ours = context.greeting();
+                let mut ours = Greeting { cannot_compare, ..context.greeting() };
                 ours.works_on = ours.directory.gives_way_to(&theirs.directory) && context.is_led();
+                if theirs.refused.is_some() && theirs.refused == theirs.directory.lineage {
+                    ours.log_end = context.dissent.log_end();
+                }
                 let unchanged = lineage.is_none() || lineage == ours.directory.lineage;
                 encode(&(ours, answer.filter(|_| unchanged)))
             }

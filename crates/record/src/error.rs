@@ -149,7 +149,8 @@ pub enum Error {
     /// As [`Self::Unavailable`], until an operator acts: this survivor refuses a forced recovery.
     #[error(
         "the node at {0} has saved results that `cholla recover` did not keep; stop that node and recover from its \
-         folder, or move the folder away to give them up (see docs/operations.md)"
+         folder, or move the folder away to give them up; but if that node takes work again, keep it, and move the \
+         recovered folder away (see docs/operations.md)"
     )]
     LongerLog(SocketAddr),
     /// A deletion that was refused has come again under its key.
@@ -169,8 +170,8 @@ pub enum Error {
     FirstVotersAwaited(Vec<SocketAddr>),
     /// As [`Self::Unavailable`]: all the voters that a node knows of have answered, and their disks are not enough.
     #[error(
-        "too few voters have a log with all that was saved, since their disks are empty or old; start the cluster's \
-         other nodes, or put the right disks back; if those are gone for good, {RECOVER}"
+        "too few voters have a log with all that was saved, since their disks are empty, old or full; start the \
+         cluster's other nodes, make room on full disks, or put the right ones back; if those are gone for good, {RECOVER}"
     )]
     TooFewLogs,
     /// The caller has opened too many uploads in parts.
@@ -230,6 +231,23 @@ pub enum Error {
         .0.code()
     )]
     WasRefused(Refusal),
+    /// As [`Self::Unavailable`], on a node that refuses a recovery which has taken no work. Its own cluster may yet return.
+    #[error(
+        "{outage}; the node at {node} has saved results that `cholla recover` did not keep, so keep its folder, and \
+         recover from that if the other voters are gone for good"
+    )]
+    LogKept {
+        /// This node.
+        node: SocketAddr,
+        /// Why its own cluster has no leader.
+        outage: String,
+    },
+    /// As [`Self::Unavailable`], on a node that has no room to write its ledger's file. It never travels between nodes.
+    #[error(
+        "the cluster has no quorum, and this node's disk is too full for its ledger; free a few MiB on each full disk, and \
+         keep every node's folder (see docs/operations.md)"
+    )]
+    NoRoomForLedger,
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -294,8 +312,8 @@ impl Error {
     /// The public error code.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Unavailable | Self::VotersAwaited(_) => "unavailable",
-            Self::Unfounded | Self::NoBackup(_) | Self::DisksFull => "unavailable",
+            Self::Unavailable | Self::VotersAwaited(_) | Self::LogKept { .. } => "unavailable",
+            Self::Unfounded | Self::NoBackup(_) | Self::DisksFull | Self::NoRoomForLedger => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
                 "unavailable"
@@ -324,8 +342,10 @@ impl Error {
                 | Self::Unfounded
                 | Self::FirstVotersAwaited(_)
                 | Self::LongerLog(_)
+                | Self::LogKept { .. }
                 | Self::TooFewLogs
                 | Self::Refused { .. }
+                | Self::NoRoomForLedger
         )
     }
 

@@ -1,5 +1,6 @@
 //! Opening a data folder, and reading off what [`decide`] needs to know of it.
 
+use std::fs::File;
 use std::io;
 use std::io::ErrorKind::{PermissionDenied, ResourceBusy, Unsupported};
 use std::net::SocketAddr;
@@ -10,11 +11,14 @@ use tokio::task::spawn_blocking;
 
 use super::aside::set_aside_if_truncated;
 use super::founding::{begin_history, offline, replay, restart_history};
+use super::reserve::is_lack_of_room;
 use super::store::{FILE, Store};
 use crate::identity::{ClusterId, Credential, Holding, Launch, Seeds, decide};
 
 /// The part of a data folder that has the datasets' files.
 pub const DATASETS_FOLDER: &str = "datasets";
+/// An empty file that marks a new folder. The node removes it once the cluster's files have their copies.
+pub const NEW_FOLDER_MARK: &str = "datasets.awaited";
 /// Earlier releases put this file in the folders of a cluster that they had halted.
 const HALTED: &str = "second-cluster";
 
@@ -23,6 +27,8 @@ const HALTED: &str = "second-cluster";
 pub struct Folder {
     dir: PathBuf,
     pub(crate) is_new: bool,
+    /// Whether a full disk has kept the ledger's file from being opened.
+    pub(crate) lacks_room: bool,
     cluster: Option<ClusterId>,
     /// A member whose disk is full or failing starts without one.
     pub(crate) store: Option<Store>,
@@ -38,7 +44,9 @@ impl Folder {
             decide(launch, &without_a_ledger(dir)).map_err(io::Error::other)?;
         }
         set_aside_if_truncated(dir);
-        let (holding, store) = match open_store(dir).await {
+        let opened = open_store(dir, is_new).await;
+        let lacks_room = opened.as_ref().is_err_and(is_lack_of_room);
+        let (holding, store) = match opened {
             Ok(store) => (holding(dir, &store), Some(store)),
             Err(error) if matches!(error.kind(), ResourceBusy | PermissionDenied | Unsupported) => {
                 return Err(error);
@@ -46,7 +54,7 @@ impl Folder {
             Err(error) => (Holding::Unreadable(error.to_string()), None),
         };
         let cluster = close_if_refused(launch, &holding, store.as_ref()).await?;
-        Ok(Self { dir: dir.to_owned(), is_new, cluster, store })
+        Ok(Self { dir: dir.to_owned(), is_new, lacks_room, cluster, store })
     }
 
     /// The cluster whose member the node is, or `None` if it is a cluster of one.
@@ -79,8 +87,13 @@ impl Folder {
 }
 
 /// Opens the file of a running node again. It may not have been readable at the start, and so gets the same scrutiny.
-pub(crate) async fn reopen(dir: &Path, cluster: Option<ClusterId>, address: SocketAddr) -> io::Result<Store> {
-    let store = open_store(dir).await?;
+pub(crate) async fn reopen(
+    dir: &Path,
+    cluster: Option<ClusterId>,
+    address: SocketAddr,
+    is_new: bool,
+) -> io::Result<Store> {
+    let store = open_store(dir, is_new).await?;
     let credential = cluster.map_or(Credential::None, Credential::Key);
     let launch = Launch { credential, seeds: Seeds::Itself, address };
     let verdict = close_if_refused(launch, &holding(dir, &store), Some(&store)).await;
@@ -95,6 +108,11 @@ pub fn examine(dir: &Path) -> io::Result<Holding> {
     offline(dir, async |store| Ok(holding(dir, store)))
 }
 
+/// The address at which a folder that no node is using last was a member, if it remembers. Blocks.
+pub fn last_address(dir: &Path) -> io::Result<Option<SocketAddr>> {
+    offline(dir, async |store| Ok(store.contents().address))
+}
+
 /// Datasets show that the folder has had a ledger.
 fn without_a_ledger(dir: &Path) -> Holding {
     let mut entries = std::fs::read_dir(dir.join(DATASETS_FOLDER)).into_iter().flatten().flatten();
@@ -104,9 +122,17 @@ fn without_a_ledger(dir: &Path) -> Holding {
     }
 }
 
-async fn open_store(dir: &Path) -> io::Result<Store> {
+async fn open_store(dir: &Path, is_new: bool) -> io::Result<Store> {
     let dir = dir.to_owned();
-    let opened = spawn_blocking(move || Store::open(&dir)).await?;
+    let open = move || {
+        // Once the ledger's file is there, only the mark shows that the folder is new. So the mark is synced first.
+        if is_new {
+            File::create(dir.join(NEW_FOLDER_MARK))?;
+            File::open(&dir)?.sync_all()?;
+        }
+        Store::open(&dir)
+    };
+    let opened = spawn_blocking(open).await?;
     opened.inspect_err(|error| tracing::error!(%error, "cannot open the ledger's file"))
 }
 

@@ -45,6 +45,16 @@ const ROOM_PAUSE: Duration = Duration::from_millis(250);
 pub type Raising = u64;
 /// The voters that this node promises nothing.
 pub type Fences = BTreeMap<SocketAddr, Raising>;
+/// The nodes that keep a recovery from beginning.
+pub type Objectors = BTreeMap<SocketAddr, Objection>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Objection {
+    /// The node has results that the recovery lacks. Its log ends at this entry, if it has said so.
+    LongerLog(Option<LogId>),
+    /// It may have some, but runs an earlier release, which cannot read the recovery.
+    Unread,
+}
 
 #[derive(Default)]
 pub struct Contents {
@@ -56,8 +66,8 @@ pub struct Contents {
     pub directory: Directory,
     pub vote: Option<Vote>,
     pub fences: Fences,
-    /// The node that [refuses](super::dissent) this log's recovery.
-    pub objector: Option<SocketAddr>,
+    /// The nodes that [hold up](crate::dissent) this log's recovery.
+    pub objectors: Objectors,
     /// The last recovery that this log has refused.
     pub refused: Option<Lineage>,
     pub purged: Option<LogId>,
@@ -78,7 +88,7 @@ pub enum Write {
     Origin(Origin),
     Directory(Directory),
     Vote(Vote),
-    Objector(Option<SocketAddr>),
+    Objectors(Objectors),
     Refused(Lineage),
     Fence(SocketAddr, Raising),
     /// Does nothing if the fence has been raised again since.
@@ -102,6 +112,7 @@ enum Job {
 
 #[derive(Clone)]
 pub struct Store {
+    pub(super) dir: Arc<Path>,
     contents: Arc<Mutex<Contents>>,
     jobs: mpsc::Sender<Job>,
     /// Whether a damaged file lies beside this one, so that the node is not new however blank it looks.
@@ -155,7 +166,7 @@ impl Contents {
             Write::Directory(directory) => self.directory = directory,
             Write::Address(address) => self.address = Some(address),
             Write::Origin(origin) => self.origin = Some(origin),
-            Write::Objector(objector) => self.objector = objector,
+            Write::Objectors(objectors) => self.objectors = objectors,
             Write::Refused(recovery) => self.refused = Some(recovery),
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Fence(voter, raising) => drop(self.fences.insert(voter, raising)),
@@ -187,6 +198,9 @@ impl Store {
         let (path, pulse) = (dir.join(FILE), Pulse::default());
         // A file that could not be made, as on a full disk, must not pass for a damaged one later.
         let create = || {
+            if !path.is_symlink() && !path.exists() {
+                return create_whole(dir, &pulse);
+            }
             load(&path, &pulse).inspect_err(|error| {
                 if is_lack_of_room(error) {
                     drop(fs::remove_file(&path));
@@ -214,7 +228,8 @@ impl Store {
         let writer = move || write_all(database, queue, is_only_copy, (reserve, has_log));
         std::thread::Builder::new().name("ledger-store".into()).spawn(writer)?;
         let scarred = dir.join(DAMAGED).exists();
-        Ok(Self { contents: Arc::new(Mutex::new(contents)), jobs, scarred, origin, pulse, gauge })
+        let (dir, contents) = (dir.into(), Arc::new(Mutex::new(contents)));
+        Ok(Self { dir, contents, jobs, scarred, origin, pulse, gauge })
     }
 
     /// Whether the file is a [copy](super::origin) that has not caught up yet.
@@ -326,6 +341,17 @@ pub(super) fn database_in(file: CheckedFile) -> Result<Database, redb::Error> {
     Ok(Database::builder().set_cache_size(0).set_check_integrity_on_open(true).create_with_backend(file)?)
 }
 
+/// Names a new file only once it can be read, so that a node which is killed meanwhile leaves none that seems damaged.
+fn create_whole(dir: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
+    let draft = tempfile::NamedTempFile::with_prefix_in("ledger.part.", dir)?.into_temp_path();
+    let loaded = load(&draft, pulse)?;
+    match draft.persist_noclobber(dir.join(FILE)) {
+        Ok(()) => Ok(loaded),
+        // Another node has been quicker, or the file system cannot rename so.
+        Err(_) => load(&dir.join(FILE), pulse),
+    }
+}
+
 /// Damage comes back as `InvalidData`, and a file in use as `ResourceBusy`.
 pub(super) fn load(path: &Path, pulse: &Pulse) -> io::Result<(Database, Contents)> {
     let attempt = || -> Result<_, redb::Error> {
@@ -417,7 +443,12 @@ fn read(database: &Database) -> Result<Contents, redb::Error> {
             "vote" => contents.vote = Some(parse(value.value())?),
             "address" => contents.address = Some(parse(value.value())?),
             "origin" => contents.origin = Some(parse(value.value())?),
-            "objector" => contents.objector = parse(value.value())?,
+            // Format 20 kept only one. The rows come in order, so the next replaces it.
+            "objector" => {
+                let objector: Option<SocketAddr> = parse(value.value())?;
+                contents.objectors.extend(objector.zip(Some(Objection::LongerLog(None))));
+            }
+            "objectors" => contents.objectors = parse(value.value())?,
             "refused" => contents.refused = Some(parse(value.value())?),
             "committed" => contents.committed = parse(value.value())?,
             "purged" => contents.purged = Some(parse(value.value())?),
@@ -517,7 +548,7 @@ pub(super) fn commit(database: &Database, writes: Vec<Write>, is_only_copy: bool
             Write::Directory(directory) => ("directory", encode(&directory)),
             Write::Address(address) => ("address", encode(&address)),
             Write::Origin(origin) => ("origin", encode(&origin)),
-            Write::Objector(objector) => ("objector", encode(&objector)),
+            Write::Objectors(objectors) => ("objectors", encode(&objectors)),
             Write::Refused(recovery) => ("refused", encode(&recovery)),
             Write::Committed(index) => ("committed", encode(&index)),
             Write::Vote(vote) => ("vote", encode(&vote)),
