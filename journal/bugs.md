@@ -522,3 +522,6 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Each new fit went through all the others](bug-each-fit-goes-through-all.md)
 - [A faulty mountain station gets the sound ones flagged](bug-faulty-mountain-station.md)
 - [R's `anova` found days and stations without an effect](bug-false-days-and-stations.md)
+- [Formulas missed codes and dates, and learnt anew at new sites](bug-formulas-and-spellings.md)
+- [Names in another case, and byte order marks, were refused](bug-names-and-short-files.md)
+- [Sound tables were refused as damaged](bug-reader-exits-twice.md)

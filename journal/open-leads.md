@@ -9,5 +9,3 @@ Each comes from reading or from one sighting, by independent testing or review o
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
 | A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
 | Under a quadratic trend, three faulty sensors of 24 can get sound ones flagged | [measured](bug-faulty-mountain-station.md) |
-| Python refuses `log(yield) + I(log(yield) * yield)` | seen |
-| An unnamed row of means can be fitted if the sites evenly fill an equilateral triangle | reading |

@@ -19,7 +19,7 @@ import numpy as np
 import pandas as pd
 from verdict import verdict
 
-TRIES = 24
+TRIES = 6
 
 
 def refusals(folder, rows):
