@@ -15,3 +15,7 @@
 | A saved fit of `. - remark` could not be loaded | The check for misspelt names ran again, on the kept columns | Only a new model is checked | `a_saved_fit_whose_dot_leaves_a_column_out_cannot_be_loaded` |
 
 **Cost.** Dates that stay text are refused, and not converted, where their spellings differ. Ordered numbers from `cholla_read()` still cannot be compared as they are, since the reader finds no order for them in Parquet.
+
+Independent testing of these fixes found that they took too much for text, and refused some sound dates. The cases `python_takes_a_flag_beside_labels_of_digits_for_text`, `python_refuses_formulas_that_pad_their_own_codes`, `sound_dates_are_newly_refused_as_text` and `r_ranks_codes_without_their_zeros` now pass too.
+
+**Still open:** `r_drops_named_levels_with_zeros_after_cholla_read`. `cholla_read()` sees no formula. Leaving padded columns as text would break scripts that compute with hours or months such as `07`, so that was not tried.

@@ -54,7 +54,10 @@ finds_its_dates <- function(call, other, text) {
     other <- as.character(other)
   }
   if (!length(other) || !begin_with_dates(other)) return(TRUE)
-  length(shapes_of(c(other, text))) == 1 && all(offsets_in(other) %in% offsets_in(text))
+  shapes <- shapes_of(c(other, text))
+  # 2024/3/9 and 2024/3/10 are spelt alike.
+  if (all(other %in% text)) shapes <- unique(gsub("0+", "0", shapes))
+  length(shapes) == 1 && all(offsets_in(other) %in% offsets_in(text))
 }
 
 # The text of a midnight comes after that of its bare date.
@@ -65,6 +68,9 @@ letters_rank_rightly <- function(call, other, name, text) {
   # Where one is the start of the other, the shorter comes first, even if the rest is all zeros.
   has_more <- grepl("^[ T:.0]*[1-9]", substring(written, nchar(shapes) + 1))
   is_alike <- all(startsWith(shapes, marks) | startsWith(marks, shapes) & has_more)
+  # What follows the time of day matters only in a tie.
+  clock <- sub("(:[0-9]{2})(Z|[+-][0-9:]+)$", "\\1", written)
+  is_alike <- is_alike || all(startsWith(shapes, shapes_of(clock)), !startsWith(text, clock))
   from_midnight <- if (identical(call[[2]], as.name(name))) c("<", ">=") else c(">", "<=")
   is_same <- is.character(other) && length(shapes_of(c(other, text))) == 1
   is_alike && startsWith(marks, "0000") && (is_same || all(nchar(text) == 10) || is_call_to(call, from_midnight))
@@ -104,7 +110,7 @@ with_dates_like <- function(learnt, data, terms) {
     others <- lapply(calls, compared_with, name, list(data = data, env = environment(terms)))
     if (!length(calls) || !all_rank_rightly(calls, others, name, learnt[[name]])) next
     if (all(vapply(others, inherits, NA, "POSIXt"))) data[[name]] <- without_t(data[[name]])
-    if (!all_rank_rightly(calls, others, name, c(learnt[[name]], data[[name]]))) {
+    if (!all_rank_rightly(calls, others, name, c(learnt[[name]], setdiff(data[[name]], "")))) {
       advice <- paste("write those of the new sites like the data's", learnt[[name]][1])
       invalid("the formula would compare the dates `", name, "` as text; ", advice)
     }

@@ -40,7 +40,7 @@ needs_its_zeros <- function(name, uses, formulas, data) {
     if (has_columns(it, scope)) it else value_of(it, scope["env"])
   }
   takes_text <- function(call, pattern) {
-    sought <- if (is_call_to(call, EQUALS)) as.list(call)[-1] else c(levels_named_by(call))
+    sought <- if (is_call_to(call, c(EQUALS, ORDERS, "is.element"))) as.list(call)[-1] else c(levels_named_by(call))
     is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) || has_text(lapply(sought, evaluated), pattern)
   }
   bears_text <- function(call) {

@@ -147,8 +147,8 @@ fn join(runs: &mut [Run], row: &[f64]) {
 
 /// Whether sites may lie on an odd number of evenly turned spokes around a `hub`.
 fn is_star(x: &Run, y: &Run, hub: &[f64]) -> bool {
-    let digit =
-        |number: f64| SCALES.into_iter().find(|scale| is_whole(number * scale)).map_or(0.0, f64::recip);
+    let scales = || (0..12).map(|decimals| 10f64.powi(decimals));
+    let digit = |number: f64| scales().find(|scale| is_whole(number * scale)).map_or(0.0, f64::recip);
     let width = |it: &Run, number| digit(number).max(2.0 * it.distance(number));
     let by_rounding = STAR_DIGITS * width(x, hub[0]).max(width(y, hub[1])) * y.variance().sqrt();
     let shift = |it: &Run| it.sum / it.count - it.first;

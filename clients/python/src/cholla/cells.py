@@ -66,7 +66,7 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], expressions: S
     """Columns of the data, as numbers, moments or labels. The `expressions` are those of any formula."""
     columns = []
     for (name, use), (column, found) in zip(uses, _read(source, [{"name": name, "uses": use} for name, use in uses], request), strict=True):
-        may_be_codes = Use.OPERAND in use and found.get("storage") == "untyped" and (found["holds"] == "numbers" or found["spelt_as"])
+        may_be_codes = Use.OPERAND in use and found.get("storage") == "untyped" and (found["holds"] == "numbers" or found["spelt_as"] in ("integers", "numbers"))
         if may_be_codes and are_codes(name, expressions, is_padded=bool(found.get("padded")), is_number_too=bool(use - LABELS - {Use.OPERAND})):
             columns.append(_read(source, [{"name": name, "uses": {Use.FACTOR}}], {})[0][0])
             continue

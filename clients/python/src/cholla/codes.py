@@ -7,6 +7,10 @@ from collections.abc import Iterator, Sequence
 from .comparisons import is_column
 from .errors import InvalidInput
 
+# The calls that hold a column's cells against their other arguments. An operator has no name.
+SEEKING = ("", "C", "isin", "map", "apply", "replace", "between", "eq", "ne", "lt", "le", "gt", "ge")
+SPELLING = r"\.(astype|map|apply)\((str|'str'|'string')\)"
+
 
 def are_codes(name: str, trees: Sequence[ast.expr], *, is_padded: bool, is_number_too: bool) -> bool:
     """Whether the expressions need a column's cells as they are written.
@@ -16,14 +20,28 @@ def are_codes(name: str, trees: Sequence[ast.expr], *, is_padded: bool, is_numbe
         is_number_too: Whether the model takes the column for numbers outside these expressions.
     """
     steps = [step for tree in trees for step in _steps(name, tree)]
-    if not any(_has_digits(others) or (is_padded and _spells(method, others)) for method, others in steps):
+    if not any(_seeks_digits(*step) for step in steps) and not (is_padded and _need_zeros(name, trees)):
         return False
     if is_number_too or not all(
-        _has_digits(others) or _spells(method, others) or method == "C" for method, others in steps
+        _seeks_digits(method, others) or _spells(method, others) or method == "C" for method, others in steps
     ):
         cells = "has leading zeros" if is_padded else "holds digits"
         raise InvalidInput(f"{name!r} {cells}, and is used both as text and as numbers; make one a column of its own")
     return True
+
+
+def _seeks_digits(method: str, others: Sequence[ast.AST]) -> bool:
+    return method in SEEKING and _has_digits(others)
+
+
+def _need_zeros(name: str, trees: Sequence[ast.expr]) -> bool:
+    """Whether an expression takes the column's text apart, or seeks "06" in it, and does not restore the zeros."""
+    texts = (text for text in map(ast.unparse, trees) if not re.search(r"\.(zfill|rjust|pad)\(", text))
+    steps = (step for text in texts for step in _steps(name, ast.parse(re.sub(SPELLING, "", text), mode="eval")))
+    return any(
+        method == "str" or (method in SEEKING and any(re.search(r"'0\d", ast.unparse(it)) for it in others))
+        for method, others in steps
+    )
 
 
 def _steps(name: str, node: ast.AST) -> Iterator[tuple[str, list[ast.AST]]]:

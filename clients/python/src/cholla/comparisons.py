@@ -43,6 +43,10 @@ def ranks_rightly(text: "pd.Series[Any]", trees: Sequence[ast.expr]) -> bool:
                 it.startswith(shape) or (shape.startswith(it) and re.match("[ T:.0]*[1-9]", written[len(it) :]))
                 for it in shapes
             )
+            # What follows the time of day matters only in a tie.
+            clock = re.sub(r"(?<=:\d\d)(Z|[+-][\d:]+)$", "", written)
+            if clock != written and not moments.str.startswith(clock).any():
+                is_alike = all(it.startswith(shape[: len(clock)]) for it in shapes) or is_alike
             are_ties_right = operator in (ast.Lt, ast.GtE) or set(map(len, shapes)) <= {8, 10} or shapes == {shape}
             if not (shape.startswith("0000") and is_alike and are_ties_right) or (
                 offsets and _offsets(moments) - offsets
