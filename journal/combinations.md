@@ -146,3 +146,7 @@ On 04f2766 the stricter checks found nothing in 250 tests and 167 maps and valid
 - A lesser peak that every wording of the question finds.
 - R's small maps by the multiscale method, since R's `predict` takes no `method`.
 - More than 6,500 rows, ill-conditioned matrices, profile intervals, the coefficients' standard errors, rasters and coordinate systems.
+
+## A later run
+
+At b252d528, in a `quick` build, seed 564190658 gave 25 cases and 25 archives in 11 minutes. None was wrong.

@@ -31,3 +31,5 @@ These ran side by side on four busy cores at b46a0349, each from a fresh seed. A
 | `combinations` | 159280769 | 10 | 40 | 40 | 0 |
 
 Each client refused 258 of the exports, all of them cases that were drawn to be in doubt.
+
+At b252d528, in a `quick` build, `messy` ran 600 cases and 60 archives from seed 826970553 in 27 minutes. None was wrong.
