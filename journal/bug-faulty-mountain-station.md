@@ -30,3 +30,9 @@ We also tried lowering a whole sensor's variance by its leverage. That left 6 of
 Under a quadratic trend, with 3 of 24 sensors 200 too high, 60 networks had 330 sound rows flagged and 238 of 5,400 faulty ones missed, both before and now. That is not traced.
 
 Cost: a few more rounds, and in each a Gram matrix of the mean's terms.
+
+## Still open
+
+Independent testing of the fix put one station of 20 at 2,500 m and one at 600 m. With a fault at the higher, 4 networks of 12 had only the lower flagged, and 2 had none, with no warning. Dense algebra tells the two apart.
+f8a83122 does the same. Probably the echo is shifted first, and a culprit is tried only in place of two shifts or more. No fix has been tried.
+`numbers/a_faulty_mountain_station_gets_a_sound_hill_station_flagged` is expected to fail.
