@@ -1,5 +1,6 @@
-"""The leader goes through all fits before it takes a new one. So n fits take time in proportion to n squared, and on a busy machine
-requests then time out with "no quorum". A right program opens a fit at about the same cost, however many there are.
+"""The leader goes through all fits before it takes a new one. So n fits take time in proportion to n squared, and on
+a busy machine requests then time out with "no quorum". A right program opens a fit at about the same cost, however
+many there are.
 """
 
 import tempfile
