@@ -49,6 +49,17 @@ Each of these had five cores to itself, and was run once. The first came before 
 | 30 minutes of the long list | 3, 1 | 779796 | 1503f7b6 | 58,210 | 24 of 24 |
 | 30 minutes of all | 3, 2 | 849286 | c7743a88 | 48,131 | 24 of 24 |
 
+## On starved cores again
+
+bd23673d had 30 minutes of all faults, on 3 nodes of 2 threads (seed 431907). The load was about 130, and the host took a third of the cores' time. **It kept only 20 of 24 rules,** and saved 11,077 evaluations, a quarter of the usual.
+Nothing was lost and no answer was wrong. It has not been repeated on cores of its own.
+
+| Rule | What happened |
+|---|---|
+| `work_goes_on` | 18 evaluations outlasted their minute, most of them at 89% or more |
+| `nodes_return` | After a read-only start, one node was still fetching small files after a minute, about one a second |
+| `deserved_error`, `survives_losses` | All disks were full for 252 s, and two maps then failed as `unavailable`, with a message that names the full disk |
+
 ## Old sightings, tried again
 
 | Seen once | Tried | Verdict |

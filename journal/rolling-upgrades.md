@@ -39,3 +39,7 @@ Such an evaluation loses what its fit had learnt, so it costs as much as a first
 The tests' second build is a copy of the program with another hash, so it has no new command. We therefore built a scratch release of format 17, whose leader proposes a new command at every tick.
 Eight nodes were upgraded to it in 11 s under three analysts' load (`bench/losses.py --nodes 8 --sites 8000 --analysts 3 --seconds 10 --upgrade-to NEW upgrade`, seed 12401382). They kept 66% of their calm rate, and every answer its bits.
 The command was held back five times, and logged once no voter had the earlier release. The checker kept 24 of 24 on seven nodes through an upgrade and back (seed 5630).
+
+## To format 21
+
+`scripts/test-upgrade` took seven nodes of 555d46dc, and of f8a83122, to bd23673d under load (seed 5521). Both runs kept all 24 rules.

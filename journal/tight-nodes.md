@@ -42,3 +42,7 @@ An evaluation of two million sites was cancelled at twelve moments while they we
 ## The eleven cases
 
 The cases of memory that independent testing found in 555d46dc were each run six to eight times on d612fe0d, 77 runs in all, on crowded cores. All passed.
+
+## After the stand-in threads
+
+On bd23673d, 36 draws ended before the run was cut off (from seeds 7000 and 7150). No node passed its memory and no cancellation was late. **In seed 7002 a plan asked for more than the 206 MiB that sufficed.** That is not traced.
