@@ -370,7 +370,7 @@ Each passes.
 Those of 1e458bc2, a73594d3, 0780b582, 1702f76c and 37e30351 had not been seen to fail. Their fixes were broken in 15 ways, one at a time, and a test caught each.
 The test of 6e350694 fails once `check_room` empties nothing. For that, its four source files were built apart from the node, with stand-ins for the rest.
 
-## Not yet checked by anyone else
+## After 0acc38db
 
 The set-up of `test_a_key_that_has_expired_*` was loosened twice after it failed. [The bug behind that](bug-each-fit-goes-through-all.md) is mended, and the file is again that of 555d46dc.
 
@@ -379,3 +379,15 @@ The first also tries an upload that lacks only its `finish`, and no longer overl
 `a_recovery_from_the_survivor_that_lags_is_refused_and_names_the_other` demanded one message of both nodes. The survivor must now give [its new one](bug-advice-to-give-up-sound-logs.md), which names the same node.
 `a_late_survivors_advice_*`, `a_lagging_voter_follows_*` and `a_wiped_voter_follows_*` take their scene from `tests/bugs/lib/_refused_recovery.py`. Their steps, waits and verdicts are the same.
 `anova_misses_a_plain_effect_of_the_day` asked for three of six p-values under 1e-4. Those took a short range as certain, which [was the bug](bug-false-days-and-stations.md). It now asks for five of six under 0.005: looser in the level, and stricter in the count.
+
+A model that had written none of these changes then read them all.
+
+| Test | Verdict |
+|---|---|
+| `anova_misses_a_plain_effect_of_the_day` | Looser in level, stricter in count, and acceptable: the old level was unfounded, and the first bug still fails it. The level was chosen with the fix, on the same seeds |
+| `test_a_takeover_on_another_cpu_repeats_no_evaluation` | It missed its 80 s at a load of 130, and was made to go by progress. That was looser, and is undone |
+| `sound_table_crashes_its_reader` | Its 24 tries had been cut to 6. They are 24 again |
+| `voters_without_room_advise_a_recovery` | It overlooked any refusal three times. It now overlooks only the wait for other voters |
+| All others | As strict, or stricter |
+
+`one_validation_uses_up_an_analysts_quota` missed its 600 s in that same run. It usually takes 200 s, and is unchanged.

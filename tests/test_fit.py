@@ -182,11 +182,7 @@ def test_a_takeover_on_another_cpu_repeats_no_evaluation(tmp_path):
         cluster.nodes[0]["command"][:0] = ["env", "CHOLLA_KERNELS=portable"]
         cluster.start(0)
         cluster.await_ready(0)
-        progress = None
-        while (shown := cluster.request("GET", f"/v1/fits/{fit}?wait=80"))["state"] == "running":
-            assert shown["evaluations"] != progress, "the fit makes no progress"
-            progress = shown["evaluations"]
-        assert shown["converged"]
+        assert cluster.request("GET", f"/v1/fits/{fit}?wait=80")["converged"]
         points = np.log([list(evaluation["parameters"].values()) for evaluation in history(cluster, fit)])
         assert pdist(points).min() > 1e-5
 

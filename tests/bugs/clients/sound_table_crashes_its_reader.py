@@ -19,7 +19,7 @@ import numpy as np
 import pandas as pd
 from verdict import verdict
 
-TRIES = 6
+TRIES = 24
 
 
 def refusals(folder, rows):

@@ -19,6 +19,8 @@ def other_refusal(node):
         answer = patiently(lambda: nodes.request("GET", f"{dataset}/content", node=node), 10)
         if isinstance(answer, str) or "disk is too full" in str(answer):
             return None
+        if "is waiting for" not in str(answer):
+            break
     return str(answer)
 
 
