@@ -526,3 +526,4 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [Formulas missed codes and dates, and learnt anew at new sites](bug-formulas-and-spellings.md)
 - [Names in another case, and byte order marks, were refused](bug-names-and-short-files.md)
 - [Sound tables were refused as damaged](bug-reader-exits-twice.md)
+- [Large ASCII grids are slow to read (open)](bug-slow-ascii-grids.md)

@@ -37,3 +37,14 @@ The judge noticed a planted error of 3e-8, a changed file and a missing dataset.
 | All others | not tried | These records have no rule for them. They had no zones, upgrades or recoveries, and the values of gradients and draws were not judged |
 
 Of 204 promises, none was broken, 56 held, and 148 were not tried. The known open cases were not run.
+
+## Again, at d63ff063
+
+Another tester ran the same load and judge after the last fix, on five nodes.
+
+| Seed | Seconds | Faults | Exchanges | Saved evaluations | Objections |
+|---|---|---|---|---|---|
+| 918273 | 300 | 19 | 12,158 | 774 | none |
+| 564738 | 120 | 5, and an upgrade from 555d46dc | 5,180 | 298 | one, while all nodes still ran 555d46dc: a part within its quota was refused |
+
+On that program, `audit.full_fit 660417 28 800000` converged with its leader killed, and was off by 1.1e-11. `scripts/test-upgrade` from 555d46dc kept all 24 rules (seed 8812).
