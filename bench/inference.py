@@ -1,4 +1,4 @@
-"""Holds fits, tests and intervals against data that is drawn from a known model. See journal/fits-checked.md.
+"""Holds fits, tests and intervals against data that is drawn from a known model. See journal/runs/fits-checked.md.
 
     python bench/inference.py peaks SEED COUNT [--sites 100,500]    # against the truth, a grid, an optimizer and shuffled rows
     python bench/inference.py DESIGN,... SEED COUNT                 # the size of a test, and the coverage of intervals

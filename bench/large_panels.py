@@ -3,7 +3,7 @@
     python bench/large_panels.py windows --stations 4096 --range 40 --time-range 2
     python bench/large_panels.py gradient --stations 1024
 
-Ranges are in spacings of the stations. journal/network.md has the design, and what these found.
+Ranges are in spacings of the stations. journal/decisions/network.md has the design, and what these found.
 """
 
 import argparse

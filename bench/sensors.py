@@ -4,7 +4,7 @@
     python bench/sensors.py loglik --case hourly --towns -- --gradient
 
 Ranges are in mean spacings of the stations. Half of the gaps are outages of half the period.
-See journal/large-panels.md.
+See journal/decisions/large-panels.md.
 """
 
 import argparse

@@ -4,7 +4,7 @@
     bench/size.py [CASE...] --datasets 400 --sites 400 > size.jsonl
 
 Each dataset is drawn afresh with NumPy, and fitted by a local cluster. Every fit goes to standard output as a line of
-JSON, and a table to standard error. See journal/hypothesis-tests.md.
+JSON, and a table to standard error. See journal/decisions/hypothesis-tests.md.
 """
 
 import argparse

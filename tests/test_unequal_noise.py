@@ -152,7 +152,7 @@ def test_terms_may_rest_on_flagged_rows_alone(cluster, sound, huge):
         assert max(solution.shares(answer).values()) <= 1
 
 
-FAR_BEYOND = pytest.mark.xfail(strict=True, reason="journal/bug-fewer-sound-rows-than-terms.md")
+FAR_BEYOND = pytest.mark.xfail(strict=True, reason="journal/bugs/fewer-sound-rows-than-terms.md")
 
 
 @pytest.mark.parametrize("sound, huge", [(2, 1e60), (1, 1e60), (3, 1e60), (2, 1e80), pytest.param(2, 1e90, marks=FAR_BEYOND)])

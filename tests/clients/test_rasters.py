@@ -1,6 +1,6 @@
 """A user opens a raster's file, and computes on it. The result is right, or is refused with advice that makes it so.
 
-The rows are situations that once went wrong. journal/rasters-as-shown.md says which report each came from.
+The rows are situations that once went wrong. journal/decisions/rasters-as-shown.md says which report each came from.
 """
 
 from collections.abc import Callable

@@ -113,7 +113,7 @@ ratio_tests <- function(fits) {
   as_anova(table, column("p"), c("Likelihood-ratio tests\n", sprintf("Model %d: %s", seq_along(fits), formulas), unlist(notes)))
 }
 
-# The cases are those of the cluster's own tests; see journal/hypothesis-tests.md.
+# The cases are those of the cluster's own tests; see journal/decisions/hypothesis-tests.md.
 ratio_test <- function(small, large) {
   df <- large$df - small$df
   statistic <- max(2 * (maximum(large) - maximum(small)), 0)

@@ -66,7 +66,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    missing = NULL, reading = NULL, nugget_by = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
-  # many terms. See journal/bug-absorbed-field.md.
+  # many terms. See journal/bugs/absorbed-field.md.
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
   covariance <- covariance_for(split$formula, covariance)

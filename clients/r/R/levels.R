@@ -1,5 +1,5 @@
 # A second test of a factor, for when a stretched field may mimic it: its levels as random effects. The field is then
-# fitted with and without them, so the mean absorbs none of it. journal/bug-days-and-strips.md has the sizes.
+# fitted with and without them, so the mean absorbs none of it. journal/bugs/days-and-strips.md has the sizes.
 
 # Fewer levels show their variance too poorly.
 FEWEST_RANDOM_LEVELS <- 8

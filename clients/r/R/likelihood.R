@@ -27,7 +27,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
-  # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bug-absorbed-field.md).
+  # `reml` is off, as in `cholla()`, which says why and when to turn it on (journal/bugs/absorbed-field.md).
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
   covariance <- covariance_for(split$formula, covariance)
@@ -38,8 +38,8 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]))
   series <- lend_series(cluster, model)
   # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
-  # to debug. Nothing was measured. See journal/clients.md. `gradient` saves finite differences. Off, since it
-  # added 65% to 130% to the time; turn it on for an optimizer that can use it. See journal/gradient.md.
+  # to debug. Nothing was measured. See journal/decisions/clients.md. `gradient` saves finite differences. Off, since it
+  # added 65% to 130% to the time; turn it on for an optimizer that can use it. See journal/decisions/gradient.md.
   function(parameters, strict = FALSE, gradient = FALSE) {
     covariance <- with_effects(covariance, has_effects(model) || "effect_variance" %in% c(names(parameters), colnames(parameters)))
     points <- as_points(parameters, covariance)

@@ -138,7 +138,7 @@ confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covari
   ends
 }
 
-# Wald's intervals would not do for the covariance. See journal/bug-r-covariance-inference.md.
+# Wald's intervals would not do for the covariance. See journal/bugs/r-covariance-inference.md.
 profile_ends <- function(fit, names, level) {
   held <- intersect(names, c(names(fit$fixed), if (isTRUE(fit$fixed["ratio"] == 1)) "angle"))
   if (length(held)) warning("there is no interval for what is fixed: ", toString(held), call. = FALSE)

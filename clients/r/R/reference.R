@@ -1,5 +1,5 @@
-# What a test of the mean is compared with, when the covariance was estimated. journal/bug-flat-mean.md and
-# journal/bug-patches-in-a-weak-field.md have the sizes.
+# What a test of the mean is compared with, when the covariance was estimated. journal/bugs/flat-mean.md and
+# journal/bugs/patches-in-a-weak-field.md have the sizes.
 
 # A field is plain to see if it raises the log-likelihood this far above that of noise alone.
 PLAIN_FIELD <- 20
@@ -21,7 +21,7 @@ ROWS_A_COEFFICIENT <- 4
 MOST_GROWTH <- 100
 MIMICKED <- "a field of very long range fits the data as well, and cannot be told from such an effect"
 # If the field may be stretched, a p-value is only an upper bound, and that for a known covariance is a lower one. It is withheld
-# if they lie on either side of this level, and so many times apart. See journal/bug-days-and-strips.md.
+# if they lie on either side of this level, and so many times apart. See journal/bugs/days-and-strips.md.
 DECISIVE <- 0.05
 FAR_APART <- 3
 UNDECIDED <- "its levels differ, but the data do not rule out a field that is stretched along them and would do the same"

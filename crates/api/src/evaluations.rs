@@ -19,7 +19,7 @@ pub struct NewEvaluation {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub covariance: Option<String>,
     // Suits values that are skewed to the right: on PM10 in Germany it gains about 7,000 in log-likelihood. Off, since
-    // it is another model. Turn it on for concentrations. See journal/logs.md.
+    // it is another model. Turn it on for concentrations. See journal/decisions/logs.md.
     /// Makes the model one for `log(value + shift)`. That adds the parameter `shift`, which is 0 unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub transform: Option<Transform>,
@@ -42,7 +42,7 @@ pub struct NewEvaluation {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nodes: Option<usize>,
     // Shows where a gang's time went. Off, since it is of no use to the answer and takes a node's memory. Turn
-    // it on to study a slow evaluation. Its cost was not measured. See journal/node.md, and journal/domains.md
+    // it on to study a slow evaluation. Its cost was not measured. See journal/decisions/node.md, and journal/decisions/domains.md
     // for a use.
     /// Record a timeline of the tasks.
     #[serde(default)]
@@ -58,25 +58,25 @@ pub struct NewEvaluation {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub predict_at: Option<String>,
     // Makes a map of new values at the same sites several times cheaper. Off, since the answer may then lack its
-    // log-likelihood. The shell, Python and R turn it on for every map and validation. See journal/next-hour.md.
+    // log-likelihood. The shell, Python and R turn it on for every map and validation. See journal/decisions/next-hour.md.
     /// Only the prediction is wanted. It may then take the variances of an earlier one that differed only in the data's values,
     /// and have no `loglik`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub map_only: bool,
     // Validates at every site from one factor, where folds need one each. Off, since it is another question
     // than the likelihood, and cost up to 1.6 evaluations on nine datasets and 2.3 on a tenth. Turn it on to
-    // judge a fitted model. See journal/maps.md.
+    // judge a fitted model. See journal/decisions/maps.md.
     /// Or predict each measurement from all the others.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_one_out: bool,
     // Finds faulty sensors. Off, since real episodes are flagged too, and each round is an evaluation. Turn it on
-    // for sensors that nobody has checked. See journal/screening.md.
+    // for sensors that nobody has checked. See journal/decisions/screening.md.
     /// With `leave_one_out`: flag the rows that are this many standard errors off, such as 4, and the stretches of one site's rows that
     /// are half as many again. They are mended before the others are predicted. Adds the column `flagged`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub screen: Option<f64>,
     // Shows how well the model predicts at a new site. Off, since it is another question than the likelihood. Turn
-    // it on where sites repeat, as the clients do. See journal/effects.md.
+    // it on where sites repeat, as the clients do. See journal/decisions/effects.md.
     /// Or predict each measurement from the rows at other sites, whatever their times and replicates.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub leave_sites_out: bool,
@@ -101,7 +101,7 @@ pub struct NewEvaluation {
     pub regions: Option<Regions>,
     // Saves an optimizer its finite differences. Off for its cost: 65% more at 100,000 sites, measured before
     // the far field, and about 130% by the whole factor at 9,000. Turn it on for an optimizer of your own; the
-    // cluster's search does so itself. See journal/gradient.md.
+    // cluster's search does so itself. See journal/decisions/gradient.md.
     /// Also find the gradient and Fisher's information.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<GradientBy>,
@@ -121,7 +121,7 @@ pub struct NewEvaluation {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nugget_by: Option<String>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
-    // cross-validation, as the clients do. Nothing was measured. See journal/schema.md.
+    // cross-validation, as the clients do. Nothing was measured. See journal/decisions/schema.md.
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub new_replicates: bool,

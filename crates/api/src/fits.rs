@@ -52,7 +52,7 @@ pub struct Optimize {
     pub mean: Option<Mean>,
     // Gives errors that were a median of 0.9% from the dense ones, for no further evaluation. Off in a bare
     // request, which gets only what it names; the shell, Python and R turn it on. Do so whenever the parameters
-    // are reported. See journal/scoring.md.
+    // are reported. See journal/decisions/scoring.md.
     /// Report standard errors of the covariance parameters.
     pub standard_errors: bool,
     /// Which information they are from; the expected one unless given.

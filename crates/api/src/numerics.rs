@@ -11,9 +11,9 @@ pub enum Precision {
     #[default]
     Mixed,
     // Gives a reference that owes nothing to narrow formats, and no stronger promise. Off for its cost: 50,000
-    // sites on 64 machines took 81.8 s and moved 136 GB, against 7.5 s and 2.6 GB (journal/separate-machines.md). Turn it on
-    // to compare; an evaluation that needs it gets it unasked. See journal/precision-rule.md and
-    // journal/accuracy.md.
+    // sites on 64 machines took 81.8 s and moved 136 GB, against 7.5 s and 2.6 GB (journal/runs/separate-machines.md). Turn it on
+    // to compare; an evaluation that needs it gets it unasked. See journal/decisions/precision-rule.md and
+    // journal/runs/accuracy.md.
     /// Double precision throughout.
     Double,
 }

@@ -20,8 +20,8 @@ pub struct Mean {
     // Allows for what the fitted mean absorbs: with a linear trend on 100 sites, plain likelihood ratios
     // rejected the true range or variance in 31 to 33% of datasets, and restricted ones were right. (Tests now
     // correct for that; the estimates keep the bias.) Off, since restricted likelihoods of different means
-    // cannot be compared. Turn it on if the mean has a trend or many terms. See journal/bug-absorbed-field.md
-    // and journal/mean-model.md.
+    // cannot be compared. Turn it on if the mean has a trend or many terms. See journal/bugs/absorbed-field.md
+    // and journal/decisions/mean-model.md.
     /// Use the restricted likelihood.
     pub reml: bool,
 }
@@ -80,7 +80,7 @@ pub enum Information {
     Expected,
     // Follows the curvature of these very data, which differs from Fisher's where the model fits badly. That
     // gain was not measured. Off, since Fisher's costs no evaluation. Turn it on if the model is in doubt. See
-    // journal/scoring.md.
+    // journal/decisions/scoring.md.
     /// That of these data, from two more evaluations for each parameter.
     Observed,
 }

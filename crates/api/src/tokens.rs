@@ -10,7 +10,7 @@ pub struct NewToken {
     /// Whose it is. Tokens with one name see the same fits.
     pub name: String,
     // Lets the holder run the cluster. Off, since it also shows every analyst's work. Turn it on only for those
-    // who run it. Nothing was measured. See journal/attack-on-access.md for what a token keeps out.
+    // who run it. Nothing was measured. See journal/runs/attack-on-access.md for what a token keeps out.
     /// An operator sees all fits and manages tokens and nodes.
     #[serde(default)]
     pub operator: bool,

@@ -1,7 +1,7 @@
 //! Random effects: the rows of one [level](geometry::MarkedSites::levels) share an independent normal offset.
 //!
 //! That adds `effect_variance Z Z'` to the matrix, where `Z` has an indicator for each level. No entry of it is generated.
-//! The indicators join the [design](crate::Design), and are regressed on with a ridge. See `journal/effects.md`.
+//! The indicators join the [design](crate::Design), and are regressed on with a ridge. See `journal/decisions/effects.md`.
 
 use crate::{Domain, Parameter, Role};
 

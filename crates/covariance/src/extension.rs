@@ -1,4 +1,4 @@
-//! Richer models that are built on the Matérn, and may be combined. See `journal/models.md`.
+//! Richer models that are built on the Matérn, and may be combined. See `journal/decisions/models.md`.
 
 use crate::family::matern::SMOOTHNESS;
 use crate::{Domain, EFFECT_VARIANCE, Parameter, Role, Search, Transform};

@@ -2,7 +2,7 @@
 //!
 //! Values such as 375 +- 4 and covariates such as years lose their digits to cancellation. The likelihood
 //! depends only on the span of the covariates and on the values modulo that span, so both are replaced:
-//! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/mean-model.md`.
+//! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/decisions/mean-model.md`.
 
 use std::sync::Arc;
 

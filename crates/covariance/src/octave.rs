@@ -9,7 +9,7 @@ use tile::Twofold;
 /// The most by which rounding changes a double, as a share of it.
 pub(crate) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// What summing the tables of two Matérns adds to the error of an entry, in roundoffs of their whole variance. No
-/// coefficient is changed by more than this many times its share of that (`journal/models.md`).
+/// coefficient is changed by more than this many times its share of that (`journal/decisions/models.md`).
 pub(crate) const SUM_ROUNDINGS: f64 = 2.0;
 pub(crate) const PIECES: usize = 256;
 pub(crate) const OCTAVE_SHIFT: u32 = 52;

@@ -1,4 +1,4 @@
-//! Models of *panels*, in which stations measure again and again. See `journal/network.md`.
+//! Models of *panels*, in which stations measure again and again. See `journal/decisions/network.md`.
 //!
 //! Such a covariance is a sum of terms. Each is a variance, times a pattern among the stations, times an exponential
 //! correlation in time. No placement makes that a function of distance, so these models have a method of their own.

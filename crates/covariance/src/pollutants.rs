@@ -1,4 +1,4 @@
-//! Two pollutants, modelled together. See `journal/pollutants.md`.
+//! Two pollutants, modelled together. See `journal/decisions/pollutants.md`.
 //!
 //! Every [term](crate::Term) between two rows is multiplied by one number for their two pollutants. That is the *intrinsic*
 //! model of coregionalization. Their errors are independent, and each has its own nugget.

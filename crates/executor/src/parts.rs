@@ -1,7 +1,7 @@
 //! How an owner's share of a node's workers is divided between their runs.
 //!
 //! Among many jobs, equal parts would draw a few seconds of work out for so long that it met one fault after another. So the
-//! job with the oldest run has half, and the others divide the rest. See `journal/bug-work-crawls-among-many-fits.md`.
+//! job with the oldest run has half, and the others divide the rest. See `journal/bugs/work-crawls-among-many-fits.md`.
 
 use std::collections::BTreeSet;
 

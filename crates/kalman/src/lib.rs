@@ -1,4 +1,4 @@
-//! The method for models of panels: a Kalman filter over the times. See `journal/network.md`.
+//! The method for models of panels: a Kalman filter over the times. See `journal/decisions/network.md`.
 //!
 //! Each term of such a model is Markov in time. So with a *state* that has every station's value of every term, the rows of
 //! one time are independent of the past. The filter is then a Cholesky factorization in the order of time, whose cost is

@@ -1,4 +1,4 @@
-//! The method for panels of many stations. See `journal/large-panels.md`, and Lemmas 54 to 60 of `docs/method.md`.
+//! The method for panels of many stations. See `journal/decisions/large-panels.md`, and Lemmas 54 to 60 of `docs/method.md`.
 //!
 //! If every station had a row at every time, the matrix would be `A (x) K + N (x) I`, with `K` the correlation in space. One
 //! change of basis in time makes that `I + lambda K`, for each of as many *modes* as there are times. Write `P` for the inverse

@@ -2,7 +2,7 @@
 //!
 //! Nodes work together only within one [`Lineage`], in which Raft keeps their logs alike. A forced recovery makes logs
 //! differ behind Raft's back, so it begins a new lineage. Of two lineages of one cluster, the greater is the cluster's.
-//! That is the one which the operator made last, since any earlier one may be dead. See `journal/bug-rival-recoveries.md`.
+//! That is the one which the operator made last, since any earlier one may be dead. See `journal/bugs/rival-recoveries.md`.
 
 use std::net::SocketAddr;
 

@@ -3,7 +3,7 @@
 //! A node never infers that from its seeds or from who calls. Its key names one cluster, its folder must be of the same
 //! or empty, and the handshake admits no node of another. A cluster's id is drawn together with its first log, by a
 //! command and not by a node. The exception is a cluster of one, which has no key and admits no peer.
-//! See `journal/cluster-identity.md`.
+//! See `journal/decisions/cluster-identity.md`.
 
 use std::fmt;
 use std::net::SocketAddr;

@@ -1,7 +1,7 @@
 //! What an analyst is told when an evaluation takes a much slower path than usual: which, why, and for how long.
 //!
 //! Such a path is taken for a matrix that is unlike those that the forecasts were fitted to. So the time is a range,
-//! and once the work is under way it comes from the clock. See `journal/progress.md`.
+//! and once the work is under way it comes from the clock. See `journal/decisions/progress.md`.
 
 use std::fmt;
 

@@ -1,5 +1,5 @@
 //! A map's variances do not depend on the values. So they are kept, and a map of new values at the same sites takes only its
-//! [means](queries::means). See `journal/next-hour.md`.
+//! [means](queries::means). See `journal/decisions/next-hour.md`.
 //!
 //! Such an evaluation begins with an attempt on one node, which [names](Reuse::name) its variances by all that they depend on. If
 //! none are kept under that name, the usual attempts follow, and their answer brings the variances to keep.

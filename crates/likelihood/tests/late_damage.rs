@@ -362,7 +362,7 @@ fn in_a_gradients_partial_sums() {
     assert!(is_damaged(&verdict), "{verdict:?}");
 }
 
-/// Expected to fail: see `journal/bug-flipped-bit-in-a-node.md`. The flip is in one task's own copy of `X`.
+/// Expected to fail: see `journal/bugs/flipped-bit-in-a-node.md`. The flip is in one task's own copy of `X`.
 #[test]
 #[should_panic = "the gradient is wrong"]
 fn while_a_term_of_a_gradient_is_made() {

@@ -32,7 +32,7 @@ const FEWEST_CELLS: usize = 64;
 const MOST_CELLS: usize = 4_096;
 /// The sample is large enough once its mean is this many standard errors from zero.
 const CLEAR: f64 = 8.0;
-/// What the approximation itself may lose of the log-likelihood, for each site (`journal/policy.md`).
+/// What the approximation itself may lose of the log-likelihood, for each site (`journal/decisions/policy.md`).
 const BIAS: f64 = 0.003;
 /// Stored samples are fetched this many at a time.
 const SAMPLES_A_PAGE: usize = FEWEST_CELLS;

@@ -60,7 +60,7 @@ const HALO_BASIS_BYTES: f64 = 300.0;
 const MULTIPLYING_BYTES: u64 = 20 << 20;
 /// The vectors that a node keeps for its neighbours, for each site of its halo, in copies.
 const HALO_COPIES: f64 = 1.3;
-/// What a node takes besides if the sites fill a solid, as measured at 12,000 sites (`journal/bug-plan-and-cluster-disagree.md`).
+/// What a node takes besides if the sites fill a solid, as measured at 12,000 sites (`journal/bugs/plan-and-cluster-disagree.md`).
 const CLOUD_BYTES: f64 = 200e6;
 /// Fewer sites than these take less, in proportion.
 const CLOUD_SITES: f64 = 6e3;

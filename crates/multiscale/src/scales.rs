@@ -3,7 +3,7 @@
 //! A detail holds little of a smooth field, with or without the scales. But without them its noise is correlated with that
 //! of the smooth variables, and a regression needs the field's own value to undo that, which takes hundreds of predictors.
 //! The scales are folded into the rotations of the finest level, so they are part of the factor, and the matrix is left as
-//! it is (Lemma 25). See `journal/unequal-noise.md`.
+//! it is (Lemma 25). See `journal/decisions/unequal-noise.md`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ pub(super) const BLOCK: usize = PANEL * SIBLINGS;
 /// A noise counts as hidden by the field if it is below this share of the variance of the field's details.
 const HIDDEN_SHARE: f64 = 0.25;
 /// No site counts as more than this many times as precise as its block's median. A lower limit needs more predictors, and
-/// a higher one widens the bound on rounding (`journal/unequal-noise.md`).
+/// a higher one widens the bound on rounding (`journal/decisions/unequal-noise.md`).
 const MOST_PRECISION: f64 = 1e4;
 
 /// Those of a stored form are made as they are read.

@@ -1,4 +1,4 @@
-//! Lets an evaluation learn from one of its fit that had not ended when it was submitted. See `journal/batches.md`.
+//! Lets an evaluation learn from one of its fit that had not ended when it was submitted. See `journal/decisions/batches.md`.
 
 use std::time::Duration;
 

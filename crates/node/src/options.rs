@@ -42,7 +42,7 @@ pub struct Options {
 
     // Keeps tokens and data from being read between a client and a node. Off, since only the operator can
     // supply a certificate. Turn it on unless the clients' network is trusted. Its cost on the API was not
-    // measured; between nodes, TLS took about a core-second a gigabyte. See journal/tls.md.
+    // measured; between nodes, TLS took about a core-second a gigabyte. See journal/decisions/tls.md.
     /// Serve the API and the page over HTTPS only, with this chain of certificates (PEM)
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     pub tls_cert: Option<PathBuf>,
@@ -90,7 +90,7 @@ pub struct Options {
     pub queue_limit: Option<usize>,
 
     // Lets a cluster of two go on after one folder is lost, for one more sync before each answer. Off, since both nodes
-    // must see the same file. Only `cholla up --nodes 2` turns it on. See journal/small-clusters.md.
+    // must see the same file. Only `cholla up --nodes 2` turns it on. See journal/decisions/small-clusters.md.
     /// An existing file in which the leader notes how far the ledger has got
     #[arg(long, value_name = "FILE", hide = true)]
     pub receipt: Option<PathBuf>,
@@ -103,7 +103,7 @@ pub struct Options {
 
     // Keeps a node from outliving the command that started it. Off, since a service has no input, and would
     // exit at once. Only scratch clusters turn it on. Nothing was measured. See "A local cluster" in
-    // journal/clients.md.
+    // journal/decisions/clients.md.
     /// Belong to a scratch cluster: exit as soon as standard input closes
     #[arg(long, hide = true)]
     pub tethered: bool,

@@ -11,7 +11,7 @@ const GENERATING: f64 = 63.0;
 /// For each site, the far field takes as long as generating this many entries, and multiplying each vector by this many.
 const FAR_FIELD_ENTRIES: [f64; 2] = [7_000.0, 2_600.0];
 /// A node among many is sent this many rows of the vectors for each site along the side of its square of sites. The whole
-/// globe and a layer take half as many again (`journal/far-field-bytes.md`).
+/// globe and a layer take half as many again (`journal/decisions/far-field-bytes.md`).
 const ROWS_ROUND_A_NODE: f64 = 275.0;
 /// The packages and the tables that wait come to this many copies of the vectors, with large spans and with small ones. The product is one more, but a
 /// lone node frees the packages as it makes that.

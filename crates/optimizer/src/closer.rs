@@ -1,4 +1,4 @@
-//! A closer approach to a peak whose observed information is wanted. See `journal/bug-observed-errors-on-a-ridge.md`.
+//! A closer approach to a peak whose observed information is wanted. See `journal/bugs/observed-errors-on-a-ridge.md`.
 //!
 //! Beside a flat ridge that bends, the curvature changes much within the search's tolerance. So the climb goes on with a finer
 //! one. If that fails, or finds no peak nearby, the fit keeps the peak that it had.

@@ -1,4 +1,4 @@
-//! How the likelihood's true curvature differs from Fisher's information. See `journal/whole-fits.md`.
+//! How the likelihood's true curvature differs from Fisher's information. See `journal/decisions/whole-fits.md`.
 //!
 //! The two agree only if the covariance suits the data. On real data they differ twofold or more in some direction, and
 //! Fisher scoring then overshoots. An approximation of the likelihood shows nearly the same difference, at little cost.

@@ -2,7 +2,7 @@
 //!
 //! The statistic is chi-squared, with a degree of freedom for each tested parameter, only if the hypothesis lies inside
 //! the space of models and leaves every other parameter its meaning. This file handles the other cases, which
-//! `journal/hypothesis-tests.md` derives and checks by simulation.
+//! `journal/decisions/hypothesis-tests.md` derives and checks by simulation.
 
 use api::{Error, Optimize, Parameters, RatioTest, invalid};
 use covariance::{Extension, Model, Role};

@@ -146,7 +146,7 @@ pub struct Leads {
 }
 
 /// A field that the data hardly tell from none, so that its range and shape may be those of a peak of chance. See
-/// `journal/bug-doubtful-fields.md`.
+/// `journal/bugs/doubtful-fields.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Doubtful {
     /// The place of its variance in the model.

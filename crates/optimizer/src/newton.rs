@@ -1,4 +1,4 @@
-//! The true curvature at one point, for a climb that Fisher's information has misled. See `journal/bug-empty-promise.md`.
+//! The true curvature at one point, for a climb that Fisher's information has misled. See `journal/bugs/empty-promise.md`.
 //!
 //! It is measured by differences of the gradient, with one further evaluation for each axis that is free to move.
 

@@ -1,7 +1,7 @@
 //! The warm start for a model of panels. It climbs from a few guesses on a sample of the stations and the times, where an
 //! evaluation takes milliseconds. Vecchia's approximation would not do: no few neighbours show what lasts at a station.
 //!
-//! With many stations it goes on by a [draft](Draft) of the whole likelihood. See `journal/large-panel-fits.md`.
+//! With many stations it goes on by a [draft](Draft) of the whole likelihood. See `journal/decisions/large-panel-fits.md`.
 
 use std::sync::Arc;
 

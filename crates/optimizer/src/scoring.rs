@@ -1,4 +1,4 @@
-//! Safeguarded Fisher scoring: the climb to the maximum of one space. See `journal/scoring.md`.
+//! Safeguarded Fisher scoring: the climb to the maximum of one space. See `journal/decisions/scoring.md`.
 //!
 //! Each step maximizes a quadratic model within the bounds and a trust region. The model's curvature is Fisher's
 //! information, corrected by what the gradient did on the last few steps. The climb ends when the model

@@ -1,4 +1,4 @@
-//! Where a search looks for the shift of a model of logarithms. See `journal/logs.md`.
+//! Where a search looks for the shift of a model of logarithms. See `journal/decisions/logs.md`.
 //!
 //! Its coordinate is the logarithm of the *gap*, which is the least value plus the shift. As the gap shrinks to nothing the
 //! likelihood grows without limit (Hill, 1963), so the estimate is the peak above a least gap that the data can resolve. As
@@ -186,7 +186,7 @@ impl Shifts {
 
     /// By how much more than the chi-squared rule allows the log-likelihood may fall from the `estimate` to a larger true `shift`.
     /// Where the gap is small beside the step to the next value, the estimate has climbed the pole of the least value's Jacobian.
-    /// That value is then a threshold too, which is worth about a second degree of freedom. See `journal/bug-shift-near-its-pole.md`.
+    /// That value is then a threshold too, which is worth about a second degree of freedom. See `journal/bugs/shift-near-its-pole.md`.
     pub fn allowance(&self, estimate: f64, shift: f64) -> f64 {
         let Lowest { least, next, is_tied: false, .. } = self.lowest else { return 0.0 };
         let pole = |shift: f64| log((next + shift) / (least + shift));

@@ -1,4 +1,4 @@
-//! The part of the Jacobian that a search for the shift must leave out. See `journal/bug-surplus-jacobian.md`.
+//! The part of the Jacobian that a search for the shift must leave out. See `journal/bugs/surplus-jacobian.md`.
 //!
 //! An evaluation charges every row `log(value + shift)`. A row wins that back through a smaller variance, but only if the
 //! likelihood is a density of it. That is not so for a row that is set aside by a huge known noise, and the restricted likelihood

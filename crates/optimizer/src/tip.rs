@@ -1,4 +1,4 @@
-//! Steps near isotropy, where the likelihood can have a sharp tip and no gradient. See `journal/hypothesis-tests.md`.
+//! Steps near isotropy, where the likelihood can have a sharp tip and no gradient. See `journal/decisions/hypothesis-tests.md`.
 //!
 //! A gradient there holds only on its own side of the tip. So this is a bundle method: each point nearby gives a
 //! quadratic model, and a step maximizes the least of them.

@@ -65,7 +65,7 @@ impl Scale {
     }
 
     /// How much less the restricted likelihood prefers the `peak` to an `other` model than the plain one does. Zero if that is
-    /// harmless, or if the likelihood is restricted already. See `journal/bug-absorbed-field.md`.
+    /// harmless, or if the likelihood is restricted already. See `journal/bugs/absorbed-field.md`.
     ///
     /// A shift changes the coefficients' units, by a [stretch](super::Space::stretch), and that is no bias.
     pub(super) fn bias(&self, peak: &Value, other: &Value, stretch: impl Fn(&Model) -> f64) -> f64 {

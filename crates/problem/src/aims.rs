@@ -1,7 +1,7 @@
 //! The numbers from which an attempt takes its tolerances. None of them enters the bound on its error.
 
 /// The multiscale method's budget takes `F^2` to have an effective rank of one for this many sites. On even sites it
-/// has one for about 20, so this leaves room for a factor whose errors gather in a few places (`journal/policy.md`).
+/// has one for about 20, so this leaves room for a factor whose errors gather in a few places (`journal/decisions/policy.md`).
 const SITES_A_RANK: f64 = 320.0;
 /// The rank stops growing at last, as what every block misses of a long-range field adds up in the same directions.
 const MOST_RANK: f64 = 1_000.0;

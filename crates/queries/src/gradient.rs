@@ -24,7 +24,7 @@ const PROBE_MARGIN: f64 = 2.5;
 /// A bound is of use up to so many standard errors, plus this share of the gradient's own length.
 const USEFUL_BOUND: (f64, f64) = (0.3, 0.01);
 /// The information is lost in rounding if the worst case of the entries' errors could move the gradient by this many standard
-/// errors. Their real effect on it is about a thousandth of that (`journal/bug-derivatives-below-rounding.md`).
+/// errors. Their real effect on it is about a thousandth of that (`journal/bugs/derivatives-below-rounding.md`).
 const MOST_BLUR: f64 = 100.0;
 /// It is lost too if the rounding of its own entries could change it by this share along some direction.
 const MOST_ROUNDING: f64 = 0.02;
@@ -56,7 +56,7 @@ pub struct Gradient {
 
 impl Gradient {
     /// With more [scatter](Self::scatter) than this, one estimate of the information can put a standard error over a
-    /// tenth off. See journal/bug-scattered-information.md.
+    /// tenth off. See journal/bugs/scattered-information.md.
     pub const MOST_SCATTER: f64 = 0.03;
 
     /// Of the log-likelihood.

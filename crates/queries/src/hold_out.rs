@@ -1,5 +1,5 @@
 //! A *hold-out* drops some rows from the data, and predicts them as new sites. That costs an evaluation. But unlike leaving rows
-//! out of the factor of all the data, it subtracts nothing, and it can take many rows at once. See `journal/hold-outs.md`.
+//! out of the factor of all the data, it subtracts nothing, and it can take many rows at once. See `journal/decisions/hold-outs.md`.
 
 use covariance::Design;
 use geometry::MarkedSites;

@@ -1,4 +1,4 @@
-//! Quotas: how much of the cluster one analyst may take up. See `journal/sharing.md`.
+//! Quotas: how much of the cluster one analyst may take up. See `journal/decisions/sharing.md`.
 
 use std::collections::BTreeMap;
 use std::fmt;

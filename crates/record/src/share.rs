@@ -1,4 +1,4 @@
-//! The one rule by which analysts share anything that is scarce. See `journal/sharing.md`.
+//! The one rule by which analysts share anything that is scarce. See `journal/decisions/sharing.md`.
 
 /// The most that one analyst may hold of `capacity` while the others hold `others`: three quarters of what they leave.
 pub fn share_of(capacity: u64, others: u64) -> u64 {

@@ -11,7 +11,7 @@ use graph::{BANDS, Norms};
 use tile::{Dense, Factors, Original, Precision, STRIP};
 
 // The shares below were set so that loosening any of them buys the same time for the same error; see
-// `journal/precision-rule.md` and `journal/low-rank.md`. Each is the size of a thing, in budgets, up to which it may be neglected.
+// `journal/decisions/precision-rule.md` and `journal/decisions/low-rank.md`. Each is the size of a thing, in budgets, up to which it may be neglected.
 
 /// One band of an update, by the product of its two norms.
 const SKIPPED: f64 = 0.6;

@@ -20,7 +20,7 @@ const FEWEST_SPARSE: usize = 64;
 /// The whole factor's predicted budget is stretched by this, to where the bound is about a third of the tolerance
 /// and seldom all of it.
 const WHOLE_STRETCH: f64 = 1.2;
-/// In low rank, accuracy costs so much less than a second attempt that a sparse factor aims lower (`journal/low-rank.md`).
+/// In low rank, accuracy costs so much less than a second attempt that a sparse factor aims lower (`journal/decisions/low-rank.md`).
 const SPARSE_STRETCH: f64 = 0.6;
 /// A whole factor whose bound is this many tolerances has more wrong with it than its budget.
 const WIDE_MISS: f64 = 5.0;

@@ -1,7 +1,7 @@
 """A test of `nugget=0` must be given where close sites differ by far more than their known noise, and the field is held smooth.
 
 Only a vast variance explains such data without a nugget, and its matrix is refused.
-A right program rejects the hypothesis all the same. See journal/bug-hypothesis-out-of-reach.md.
+A right program rejects the hypothesis all the same. See journal/bugs/hypothesis-out-of-reach.md.
 """
 
 import numpy as np

@@ -2,7 +2,7 @@
 The cluster stayed down even with an empty node at that address, which is what its refusal advised.
 
 The last two go on saving results, and one of them may come back old, so the other four must wait for the fifth
-(journal/small-clusters.md). A right cluster names it, and goes on as soon as it is back, even empty.
+(journal/decisions/small-clusters.md). A right cluster names it, and goes on as soon as it is back, even empty.
 """
 
 import signal

@@ -3,7 +3,7 @@
 A cluster moves from its two seeds to three other nodes, and the seeds' folders are emptied. All stop. The seeds come back first,
 one of them on a copy of its disk from before the move. Until a present voter calls, they deny what was saved since.
 
-It breaks promises 4 and 5. Their disks are those of a sound cluster of two that has lost one disk: see journal/bug-former-voters.md.
+It breaks promises 4 and 5. Their disks are those of a sound cluster of two that has lost one disk: see journal/bugs/former-voters.md.
 """
 
 import shutil

@@ -1,7 +1,7 @@
 """A deleted dataset's file stays for good in an older copy of a node's folder that is put back, once the cluster has forgotten it.
 
 The record forgets deleted datasets when there are a thousand, and a node erases only files that the record condemns.
-A right program erases that file, as it does one that was deleted just now. See journal/bug-deleted-datasets-stay-in-the-ledger.md.
+A right program erases that file, as it does one that was deleted just now. See journal/bugs/deleted-datasets-stay-in-the-ledger.md.
 """
 
 import shutil

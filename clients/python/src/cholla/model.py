@@ -123,7 +123,7 @@ class Model:
         geographic: bool | None = None,
         crs: Any = None,
         # Lets a table with gaps be used as it is. Off, since dropping rows changes the answer. Turn it on once
-        # the gaps are understood. Nothing was measured. See journal/clients.md.
+        # the gaps are understood. Nothing was measured. See journal/decisions/clients.md.
         drop_missing: bool = False,
         missing: Codes = None,
         reading: Mapping[str, str] | None = None,
@@ -139,7 +139,7 @@ class Model:
         intercept: bool = True,
         # REML removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
         # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a
-        # trend or many terms. See journal/bug-absorbed-field.md.
+        # trend or many terms. See journal/bugs/absorbed-field.md.
         reml: bool = False,
         precision: Precision = "mixed",
         method: Method | None = None,
@@ -333,7 +333,7 @@ class Model:
         return f"Model({self._spec.value!r} at {self.n} sites, mean={self.coefficient_names})"
 
     # `gradient` saves an optimizer its finite differences. Off, since it added 65% to 130% to the time. Turn it
-    # on for an optimizer that can use it. See journal/gradient.md.
+    # on for an optimizer that can use it. See journal/decisions/gradient.md.
     def evaluate(self, parameters: Point, *, gradient: bool = False, progress: bool | None = None) -> Evaluation:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
         request = self._request(parameters, self.precision) | {"gradient": gradient}

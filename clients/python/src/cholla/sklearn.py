@@ -51,7 +51,7 @@ class ChollaRegressor(RegressorMixin, BaseEstimator):  # type: ignore[misc]
         covariance: str = "matern",
         fixed: Mapping[str, float] | None = None,
         intercept: bool = True,
-        # Off, as in `Model`, which says why and when to turn it on (journal/bug-absorbed-field.md).
+        # Off, as in `Model`, which says why and when to turn it on (journal/bugs/absorbed-field.md).
         reml: bool = False,
         cluster: Cluster | None = None,
     ) -> None:

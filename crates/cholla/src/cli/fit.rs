@@ -42,7 +42,7 @@ pub struct Options {
     how: MethodOptions,
 
     // Only shortens the report: the errors once took 12 evaluations, and now take none. So it is off. Turn it
-    // on if they are not wanted. See journal/scoring.md.
+    // on if they are not wanted. See journal/decisions/scoring.md.
     /// Leave out the standard errors of the covariance parameters
     #[arg(long)]
     no_standard_errors: bool,
@@ -64,7 +64,7 @@ pub struct Options {
     test: Vec<String>,
 
     // Frees the terminal. Off, since it needs a cluster that outlives the command, and prints no result. Turn
-    // it on for a long fit on a server. Nothing was measured. See journal/node.md for how a fit runs with no
+    // it on for a long fit on a server. Nothing was measured. See journal/decisions/node.md for how a fit runs with no
     // client.
     /// Print the fit's id and leave it running on the server
     #[arg(long, conflicts_with = "nodes")]

@@ -75,7 +75,7 @@ pub struct RecoverOptions {
 
     // Brings back a cluster whose quorum is gone. It must be given each time, since results that only the lost
     // voters had are given up. Give it only when their disks will never return. Nothing was measured. See
-    // journal/stale-disks.md.
+    // journal/decisions/stale-disks.md.
     /// Accept that whatever only the lost voters had is lost
     #[arg(long, required = true)]
     accept_loss: bool,

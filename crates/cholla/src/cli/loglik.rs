@@ -22,7 +22,7 @@ pub struct Options {
     how: MethodOptions,
 
     // Off by default: see `NewEvaluation::gradient` for its gain and cost, and when to turn it on
-    // (journal/gradient.md).
+    // (journal/decisions/gradient.md).
     /// Also find the gradient and Fisher's information
     #[arg(long)]
     gradient: bool,

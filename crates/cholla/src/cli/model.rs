@@ -39,7 +39,7 @@ pub struct CovarianceOption {
     #[arg(long, value_name = "NAME[,NAME]")]
     pub covariance: Option<String>,
 
-    // Off by default: see `NewEvaluation::transform` for what it gains, and when to turn it on (journal/logs.md).
+    // Off by default: see `NewEvaluation::transform` for what it gains, and when to turn it on (journal/decisions/logs.md).
     /// Model log(value + shift), and answer in the value's units. Variances and known noise are on the log scale.
     /// `fit` estimates the shift; elsewhere it is 0 unless given
     #[arg(long, value_enum)]
@@ -126,13 +126,13 @@ pub fn settings(pairs: &[String]) -> Result<Parameters, Error> {
 pub struct MeanOptions {
     // Spares `loglik` from needing centred values. Off there, so that a bare `loglik` is that of the zero-mean
     // model; other commands have it on. Turn it on to compare with a fit. Its gain was not measured. See
-    // journal/mean-model.md.
+    // journal/decisions/mean-model.md.
     /// Give the mean a constant term [default, except for `loglik` with none of these flags]
     #[arg(long, conflicts_with = "no_intercept")]
     intercept: bool,
 
     // Gives a zero mean, or a coefficient for every level of the first factor. Off, since data are seldom
-    // centred. Turn it on for residuals or anomalies. Nothing was measured. See journal/bug-no-intercept.md.
+    // centred. Turn it on for residuals or anomalies. Nothing was measured. See journal/bugs/no-intercept.md.
     /// Leave the constant term out; with no covariates, the mean is zero
     #[arg(long)]
     no_intercept: bool,
@@ -146,7 +146,7 @@ pub struct MeanOptions {
     factors: Vec<String>,
 
     // Off by default: see `Mean::reml` for what it gains, why, and when to turn it on
-    // (journal/bug-absorbed-field.md).
+    // (journal/bugs/absorbed-field.md).
     /// Use the restricted likelihood, which allows for the coefficients being estimated
     #[arg(long)]
     reml: bool,

@@ -32,7 +32,7 @@ pub struct Options {
     nodes: u16,
 
     // Shows what a gang of a set width would cost. Off, since the cluster too takes no more nodes than help.
-    // Turn it on to forecast a request that names its `nodes`. Nothing was measured. See journal/scale.md.
+    // Turn it on to forecast a request that names its `nodes`. Nothing was measured. See journal/runs/scale.md.
     /// Use them all, even if fewer would do as well
     #[arg(long)]
     all: bool,
@@ -54,7 +54,7 @@ pub struct Options {
     gflops: u16,
 
     // Counts a gradient's time and memory; it added 65% to the time at 100,000 sites, before the far field.
-    // Off, as it is in an evaluation. Turn it on to size a cluster for fits. See journal/gradient.md.
+    // Off, as it is in an evaluation. Turn it on to size a cluster for fits. See journal/decisions/gradient.md.
     /// Forecast an evaluation with its gradient, which is what a fit needs
     #[arg(long)]
     gradient: bool,

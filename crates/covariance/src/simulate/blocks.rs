@@ -1,7 +1,7 @@
 //! The order in which distinct sites are drawn: from coarse to fine, in blocks of sites that lie together.
 //!
 //! When a site's turn comes, those before it are spread about evenly at its own scale. So its neighbours surround it,
-//! even beside a survey line or a cluster, whose crowd of sites comes later. See `journal/draws.md`.
+//! even beside a survey line or a cluster, whose crowd of sites comes later. See `journal/decisions/draws.md`.
 
 use geometry::{Half, Sites};
 use itertools::{Itertools, iproduct};

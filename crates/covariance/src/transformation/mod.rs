@@ -1,4 +1,4 @@
-//! A model for a function of the values, and not for the values themselves. See `journal/logs.md`.
+//! A model for a function of the values, and not for the values themselves. See `journal/decisions/logs.md`.
 //!
 //! The covariance matrix knows nothing of this. A transformation only changes the data's vectors, and adds the logarithm
 //! of its [`Jacobian`] to the log-likelihood. `values` has what does not depend on the shift, `logs` has the data at one

@@ -2,7 +2,7 @@
 //!
 //! The covariance of two sites depends only on their difference. So it is interpolated once, on the box of all
 //! differences, and the polynomial meets the *moments* of the two boxes in a [convolution](tile::Polynomial). That takes
-//! a few hundred entries, where nodes in both boxes would take the square of that. `journal/upper-levels.md` derives
+//! a few hundred entries, where nodes in both boxes would take the square of that. `journal/decisions/upper-levels.md` derives
 //! the bound on the error. A plane or a sphere has [series of its own](surface).
 
 mod expander;

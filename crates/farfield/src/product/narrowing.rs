@@ -21,7 +21,7 @@ use super::staircase::Staircase;
 use crate::MAX_ORDER;
 
 /// The step of a vector at a site is this many bits below the tolerance times its usual size. The rounding then moves a product by
-/// about 4e-5 tolerances, where interpolation moves it by 1e-2. `journal/far-field-bytes.md` has the measurements.
+/// about 4e-5 tolerances, where interpolation moves it by 1e-2. `journal/decisions/far-field-bytes.md` has the measurements.
 const SPARE_BITS: i32 = 20;
 /// The check's charge for that grows with the root of the sites, so beyond this many there are more spare bits.
 const MANY_SITES: usize = 50_000;

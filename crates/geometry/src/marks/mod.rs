@@ -1,7 +1,7 @@
 //! What a row may have besides its site and its value: a time, a replicate, a group, a kind, and a known error variance.
 //!
 //! The numerics know only a covariance that falls with Euclidean distance. So a richer model [places](MarkedSites::place)
-//! the rows in a space where that is true of it. See `journal/models.md`, and `journal/schema.md` for how the data and
+//! the rows in a space where that is true of it. See `journal/decisions/models.md`, and `journal/decisions/schema.md` for how the data and
 //! new sites are sure to be placed alike.
 
 mod centre;

@@ -1,7 +1,7 @@
 //! The order of the sites. The likelihood does not depend on it, but the work does.
 //!
 //! A few sites spread over the whole domain come first. Given those, distant later sites are nearly
-//! independent, so most of the factor is tiny. `journal/ordering.md` has the measurements.
+//! independent, so most of the factor is tiny. `journal/decisions/ordering.md` has the measurements.
 //!
 //! The multiscale method instead takes the sites cell by cell, in a [`Hierarchy`].
 

@@ -1,7 +1,7 @@
 //! Telling the ledger's file from a copy of it.
 //!
 //! A voter notes in its file which file that is. A copy that was put back has another number or date of birth, and may be
-//! old, so the gate asks more of it. A disk that is rolled back in place does not show. See `journal/bug-two-bad-disks.md`.
+//! old, so the gate asks more of it. A disk that is rolled back in place does not show. See `journal/bugs/two-bad-disks.md`.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;

@@ -2,7 +2,7 @@
 //!
 //! Each of two voters has every saved result. But if one disk is lost, nothing on the other says whether it is an old copy.
 //! The receipt does, since the leader syncs its last applied entry to it before it answers anyone. Nodes never create the
-//! file, so once it has been removed it vouches for nothing. See `journal/small-clusters.md`.
+//! file, so once it has been removed it vouches for nothing. See `journal/decisions/small-clusters.md`.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

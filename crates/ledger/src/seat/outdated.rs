@@ -3,7 +3,7 @@
 //! Such a log is *outdated*. Usually it is only behind. But an old disk and the emptied ones of former voters can pass the
 //! gate together, while no other node is in reach, and go on under a later term than the cluster's. Raft would prefer that
 //! log. So an outdated log leads nobody, gets no vote and sets no floor, and is set aside once it is seen to differ.
-//! See `journal/bug-former-voters.md`.
+//! See `journal/bugs/former-voters.md`.
 
 use openraft::async_runtime::WatchReceiver;
 

@@ -3,7 +3,7 @@
 //! Among more than three voters, one vote or acknowledgement does not complete a majority. A voter may give
 //! one, lose it with its disk, and pass the gate without hearing from the node that still counts it. So it
 //! first has the others *fence* every voter that it has not heard. They then give that voter nothing until
-//! it has left the campaign that it was in. See `journal/stale-disks.md`.
+//! it has left the campaign that it was in. See `journal/decisions/stale-disks.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -5,7 +5,7 @@
 //! [`Floor`]: a vote and a log at least as late as anything that it may have forgotten. It then refuses
 //! leaders below that vote and candidates below that log, and does not stand until it has that log itself.
 //!
-//! A floor must be both of these (`journal/stale-disks.md`):
+//! A floor must be both of these (`journal/decisions/stale-disks.md`):
 //!
 //! - **High enough:** it covers every entry that was ever committed. So the disks that vouch for it must be able to
 //!   know. An empty one knows nothing, not even whether it is still a voter's.

@@ -1,4 +1,4 @@
-//! Points that are submitted while earlier ones of their fit have not ended. See `journal/batches.md`.
+//! Points that are submitted while earlier ones of their fit have not ended. See `journal/decisions/batches.md`.
 //!
 //! Choosing predictors takes longer than all the rest of an evaluation. So where several queued points would each choose
 //! their own, the first does, and those near it await its answer and learn from that. Which they await is settled when they

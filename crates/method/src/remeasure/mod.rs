@@ -1,7 +1,7 @@
 //! Measuring parts of the log-likelihood again with precise entries, where the worst case of rounding will not do.
 //!
 //! These classes come after the check's total, which says [which parts](Parts) are wanted. Usually none are, and then
-//! each tile ends at its first step, with no arithmetic. See `journal/rounding.md`.
+//! each tile ends at its first step, with no arithmetic. See `journal/decisions/rounding.md`.
 
 mod entry_errors;
 mod forms;

@@ -14,7 +14,7 @@ const MOST_FOR_REQUESTS: u64 = 512 * MIB;
 const OVERSHOOT: u64 = 64 * MIB;
 
 /// Each worker has a task's scratch memory, and pages that the allocator keeps for that thread alone. Those take about a
-/// fifth of this, which the forecasts leave to spare. See `journal/bug-many-threads.md`.
+/// fifth of this, which the forecasts leave to spare. See `journal/bugs/many-threads.md`.
 const FOR_A_WORKER: u64 = 384 * MIB;
 const FEWEST_WORKERS: u64 = 4;
 

@@ -1,4 +1,4 @@
-//! The node's one account of its memory. See `journal/account.md`.
+//! The node's one account of its memory. See `journal/decisions/account.md`.
 //!
 //! Whatever grows with a request's input is reserved here, in an analyst's name, before it is allocated. A reservation
 //! gives its bytes back when it is dropped. Caches take what nobody has reserved, and are evicted when somebody does.

@@ -1,4 +1,4 @@
-//! Holding work on a dataset to the node's memory, however wrong its forecast was. See `journal/bug-outgrown-forecasts.md`.
+//! Holding work on a dataset to the node's memory, however wrong its forecast was. See `journal/bugs/outgrown-forecasts.md`.
 //!
 //! The allocator counts what the work's threads hold. What exceeds its reservation is entered in the account, so that caches
 //! make way and nothing new starts there. It is stopped a little below the ceiling, before any evaluation would be.

@@ -19,7 +19,7 @@ const OUTLINED: u64 = 5;
 /// A site of a stored dataset that a node holds, beside the mean's vectors: as it was fetched, as it is used, and in the far field.
 const HELD: u64 = 240;
 /// The fullest node holds about this many times the root of the dataset's sites beyond its share: round it, in the pilot's
-/// samples, and under large cells that it was not sent. See `journal/bug-fullest-node.md`.
+/// samples, and under large cells that it was not sent. See `journal/bugs/fullest-node.md`.
 const SURROUNDING: usize = 260;
 /// One copy of a site, with its noise, time and replicate.
 const SITE: u64 = 88;

@@ -1,4 +1,4 @@
-//! Tables are read in a child process of this program. See `journal/reader-process.md`.
+//! Tables are read in a child process of this program. See `journal/decisions/reader-process.md`.
 //!
 //! The parsers of Parquet, workbooks and archives are libraries, and nothing tells beforehand what a file makes them take.
 //! In a process of their own they can be held to a limit, be ended at any moment, and crash without harm to the node.

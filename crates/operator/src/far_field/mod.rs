@@ -1,4 +1,4 @@
-//! `Sigma X` by the [far field](farfield), in time linear in the sites. `journal/far-field.md` has the argument.
+//! `Sigma X` by the [far field](farfield), in time linear in the sites. `journal/decisions/far-field.md` has the argument.
 //!
 //! There are two operators. A *rough* one multiplies all the vectors, and a *fine* one the data's few again. The check
 //! is given the rough product of the probes and the fine product of the data. The two products of the data share no

@@ -1,4 +1,4 @@
-//! Seeds for the narrowest peaks in the angle, which no grid would meet. See `journal/bug-narrow-peaks.md`.
+//! Seeds for the narrowest peaks in the angle, which no grid would meet. See `journal/bugs/narrow-peaks.md`.
 //!
 //! At a tiny ratio, only sites that line up along the angle are correlated. So the peaks lie in the directions of pairs
 //! with like values, and the log-likelihood is about the sum of what each such pair gains by itself.

@@ -1,4 +1,4 @@
-//! Other nodes' help with the warm start. See `journal/quick-start.md`.
+//! Other nodes' help with the warm start. See `journal/decisions/quick-start.md`.
 //!
 //! An [`Errand`] has all that its helper needs, so a helper reads no dataset and keeps nothing. Nobody waits for one either:
 //! a driver that has nothing else to do takes up the errands that are still out, and the first answer counts. So a helper

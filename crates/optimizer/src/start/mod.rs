@@ -1,5 +1,5 @@
 //! The warm start. Before a search costs the cluster anything, it explores a cheap approximation of the likelihood,
-//! which shows about where the peaks are. See `journal/scoring.md` and `journal/bug-lesser-peaks.md`.
+//! which shows about where the peaks are. See `journal/decisions/scoring.md` and `journal/bugs/lesser-peaks.md`.
 
 mod alignments;
 pub(super) mod blocks;

@@ -1,5 +1,5 @@
 //! A survey of one space on the approximation: climbs from the best points of coarse grids, and from the peaks of the
-//! models that are nested in it. See `journal/bug-lesser-peaks.md`.
+//! models that are nested in it. See `journal/bugs/lesser-peaks.md`.
 
 use std::collections::BTreeMap;
 

@@ -2,7 +2,7 @@
 //!
 //! The mean, weighted by precision, says all that the rows do about the field. The rows' deviations from it are pure
 //! noise, and independent of all the means. So the likelihood is that of the means, which a method factors as if they were
-//! the data, times that of the deviations, which has a closed form. See `journal/unequal-noise.md`.
+//! the data, times that of the deviations, which has a closed form. See `journal/decisions/unequal-noise.md`.
 
 mod means;
 mod merged;

@@ -1,5 +1,5 @@
 //! Conditional draws from the targets' rows, and a check of them, since their simulation has no proved bound. See
-//! `journal/draws.md`.
+//! `journal/decisions/draws.md`.
 
 use covariance::simulate::spare_normals;
 use itertools::{Itertools, izip};

@@ -1,4 +1,4 @@
-//! Predictions at any number of targets from one checked factor, by either method. See `journal/maps.md`.
+//! Predictions at any number of targets from one checked factor, by either method. See `journal/decisions/maps.md`.
 //!
 //! A *target* is a new site, or a site of the data that is left out. A group of targets is regressed on a few hundred
 //! local means and slopes of the data. That gives variances that are never too small. The factor's solution `x` corrects the means, and

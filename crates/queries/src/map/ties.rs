@@ -1,4 +1,4 @@
-//! Ties each target's draws to those of the targets close to it, whichever group they are in. See `journal/bug-seams-in-draws.md`.
+//! Ties each target's draws to those of the targets close to it, whichever group they are in. See `journal/bugs/seams-in-draws.md`.
 //!
 //! A simulated error carries the excess of its group's regression. That is small beside a variance, but not beside the
 //! difference of two close targets. So the targets are taken from coarse to fine. A group gives only a target's

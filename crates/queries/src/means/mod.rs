@@ -1,4 +1,4 @@
-//! The means of a map whose variances are known, by a checked solve and no factor (Lemma 65). See `journal/next-hour.md`.
+//! The means of a map whose variances are known, by a checked solve and no factor (Lemma 65). See `journal/decisions/next-hour.md`.
 //!
 //! Kriging needs `x` and `b` with `Sigma x + F b = v` and `F'x = 0`, where `F` is the basis of the mean. Conjugate gradients find
 //! them with a rough far field. A fresh and finer one then gives the residual, which alone bounds the error of every mean.

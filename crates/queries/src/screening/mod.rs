@@ -1,4 +1,4 @@
-//! Screening for faulty sensors, by rounds of leave-one-out. See `journal/screening.md`.
+//! Screening for faulty sensors, by rounds of leave-one-out. See `journal/decisions/screening.md`.
 //!
 //! A *fault* is a shift of one row, of a stretch of one sensor's rows, or of all of them. With `x = inv(Sigma) v`, and `u` indicating those rows,
 //! its estimate is `u'x` over the variance of that. A fault makes its neighbours look wrong too. So a round flags only the

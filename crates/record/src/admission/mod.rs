@@ -154,7 +154,7 @@ pub struct Queue {
     /// of the fits that waited meanwhile.
     pub answered: RunId,
     /// Whether it has waited for so short a time that it displaces no other fit. Both would then have to order their sites
-    /// and make their bases again. See `journal/batches.md`.
+    /// and make their bases again. See `journal/decisions/batches.md`.
     pub is_patient: bool,
     /// Where it ran last, or where it searches for its starting point.
     pub last_gang: Vec<MemberId>,

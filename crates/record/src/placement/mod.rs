@@ -8,7 +8,7 @@
 //! 3. keeps the nodes that have a replica already.
 //!
 //! Distance is counted in nodes, round a ring of all addresses in order. Nothing but the incumbents says which thing is
-//! being placed, so things that share a team go on sharing one when it is repaired. See `journal/zones.md`.
+//! being placed, so things that share a team go on sharing one when it is repaired. See `journal/decisions/zones.md`.
 
 #[cfg(test)]
 mod tests;

@@ -8,7 +8,7 @@ use super::{amx, x86};
 
 // Gives unlike CPUs the same bits. Unset, since the best family is faster: a double update ran at 86 Gflop/s,
 // against 48 by `avx2` and 15 by `portable`. Set it to test a family, or where bits must agree across machines.
-// See journal/kernels.md.
+// See journal/decisions/kernels.md.
 /// Names a family to use in place of the best one, so that unlike CPUs can give equal bits.
 const OVERRIDE: &str = "CHOLLA_KERNELS";
 
@@ -93,7 +93,7 @@ impl Family {
     /// Intel's `vdpbf16ps` is no faster than widening to single.
     // So that family is off on Intel, where it ran at 103 Gflop/s against 164 in single. It is on for AMD,
     // where its gain was not measured. Turn it on with `CHOLLA_KERNELS=avx512-bf16` to test it, or to match the
-    // bits of AMD nodes. See journal/kernels.md.
+    // bits of AMD nodes. See journal/decisions/kernels.md.
     fn is_worthwhile(self) -> bool {
         #[cfg(target_arch = "x86_64")]
         if self.0 == Kind::Avx512Bf16 {

@@ -91,7 +91,7 @@ pub struct ColumnOptions {
 
     // Lets a file with gaps be used as it is. Off, since a gap may be a sign of a misread file, and dropping it
     // changes the answer. Turn it on once the gaps are understood. Nothing was measured. See "The user's own
-    // files" in journal/clients.md.
+    // files" in journal/decisions/clients.md.
     /// Drop the rows that lack a coordinate, the value or a covariate, and say how many
     #[arg(long)]
     drop_missing: bool,

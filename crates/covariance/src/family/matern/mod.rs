@@ -42,7 +42,7 @@ impl Family for Matern {
         Mixture::new(order(shape), t).at(t).value
     }
 
-    /// Measured against mpmath and the closed forms (`journal/matern.md`).
+    /// Measured against mpmath and the closed forms (`journal/decisions/matern.md`).
     fn accuracy(&self) -> f64 {
         f64::EPSILON
     }

@@ -1,0 +1,46 @@
+# Nothing stopped a search, or a single task, that outgrew its forecast
+
+**How it showed.** The start of a large panel with an outage took 1,600 MiB on a node of 1,232, and one with 100 covariates over 800 on 600. A map of 360,000 sites from such a panel took 2,650 of 2,304.
+Found by independent testing of the service under stress, and of an analyst's work.
+
+**Cause.** The forecasts lack terms, as some always will. But the ceiling was looked at only between tasks, and where a task noted what it kept. Searches and preparations never looked.
+
+**Fix.** All such work now runs under a *watch* (`tile/src/watch.rs`), which its threads inherit. Every checkpoint asks it, at most once in 2 ms, and so does a large matrix while it is filled.
+
+- A task is stopped half way from the ceiling to `--memory`, and its attempt asks for more room. So does a preparation that is stopped.
+- For a search or a preparation the allocator counts what it holds. What exceeds its reservation is entered in the account, and it is stopped just below the ceiling, so that no evaluation is blamed for it (`node/src/memory/overdraft.rs`).
+- A draft that is stopped is tried on one thread, and then on fewer stations. If an eighth of them is too much, the fit starts from its samples.
+- A large panel's map takes its columns through the far field a few at a time, so a new site takes what the forecast says, whatever the number of times.
+
+We did not add the gaps and the covariates to the draft's forecast. The gaps are not known before the data is read, and a larger forecast would refuse fits that can do without the whole draft.
+
+**Cost.** A start that was cut down is further from the peak, so its fit takes more evaluations. The last digits of a large panel's fine map can differ from before.
+
+**Tests.** In `tests/bugs/memory`: `an_outage_in_a_large_panel_takes_its_start_beyond_memory`, `covariates_take_a_large_panels_start_beyond_memory` and `a_fine_map_of_a_large_panel_outgrows_the_nodes_memory`.
+
+## What is open
+
+- Two kinds of thread have no watch: those that make records of a stored form for other members, and the tasks that add up sums. The first also start before the run's reservation has come.
+  To make them wait for it could deadlock overlapping gangs. At 130 bytes a row they take under a twentieth of what the ledger has admitted the run with, and [no search](../runs/tight-nodes.md) has shown harm.
+- The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
+- A screening goes without a [hold-out](../decisions/hold-outs.md) that is too large, and no warning says so. That is from reading: on three tight nodes, with up to 4,000 wild rows, all were still flagged.
+- A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
+- Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
+  For a model in time we [traced what is lacking](#a-model-in-time), and wrote no code. The others need algorithms that work by pieces.
+  The case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
+- A run gives its memory up to another analyst [only in its first half](long-run-keeps-its-memory.md).
+- Small writes to the ledger have no share.
+
+## A model in time
+
+**In the plane** the placed rows are a solid, which the stored form already takes. Four things are lacking, all in `crates/geometry`:
+
+- A column of times in `stored/rows.rs`. Merging by time would follow, since `MarkedSites::first_repeats` compares them.
+- A fifth axis for the buckets, or a station's whole series falls into one. Time must be scaled by a power of two, so that the gaps between buckets still bound the distances.
+- The largest and the smallest time in `Spread`, for `Extent::of_unseen` and `with_new`.
+- `Form::first_sites` and `Census::take` take two axes for a surface.
+
+**On the sphere, or with a height, that would not help.** Such rows have a fourth coordinate. The far field has three (`Regions::if_possible`), so the check multiplies by every entry, and that reads all the sites on every node.
+The order's chart (`sites/shell.rs`) and the samples that travel (`sites/storing.rs`) have no stored form either. So it takes a far field in four dimensions, with a new bound.
+
+The plane cannot simply go first. Neither the ledger nor `plan --sites` knows a dataset's axes. Both would accept longitudes and latitudes at the plane's price, and the cluster would refuse them later.

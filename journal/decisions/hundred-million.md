@@ -1,0 +1,100 @@
+# Ten million sites, on the way to a hundred million
+
+> Ten million sites on 64 machines, a hundred million that did not fit on 496, and how a node's load grows with the gang.
+
+**The questions that need separate machines.** Do 64 machines of one core and 4 GiB answer ten million sites within 60 s of the upload? One machine of 32 cores cannot say, since it has neither their cores nor their network.
+And if they do, how few hold a hundred million, how long does a later point take there, and does an evaluation outlive a zone?
+Does a node's load stay the same from a million sites on 24 nodes to four million on 96? Our own machine has too little memory to spare for 96.
+
+**A hundred million sites gave no answer.** They were uploaded and ordered, but [the evaluation ran out of memory](#a-hundred-million) on 448 machines and on 496.
+
+## Ten million
+
+The sites are those of `tests/millions.py` with seed 1, shuffled. The upload took 10 to 12 s. The times run from its end to the saved answer, on nodes that had just been started, with `quick` builds.
+Each row had other machines, which differ by up to a factor of two, so **no row shows what a change gains by itself.** [The raw lines](../runs/results/hundred-million.txt) lack the first row's.
+
+| Build | First point, s | A later one | Core-seconds of the first | MiB: the median node | the fullest |
+|---|---|---|---|---|---|
+| 3b9f3e80, with the first two changes [for memory](memory-a-site.md) | 68; 88 under a profiler of the heap | 44 | 2,097 | 1,818 | 3,134 |
+| 19572719 | 102, traced | 55 | 1,882 | 1,813 | 2,597 |
+| with [the hosts spared](where-a-gang-waits.md) and spread | 62, traced; 67 | | 1,845 | 1,748 | 2,512 |
+| ce8ef354, likewise spread, with 46 probes | **38** | 25 | 1,158 | 1,761 | 2,247 |
+
+So one run of six met the target, and it is the only one of the last build. **Its machines had newer processors than the others.** All answers were within 8e-12 of the exact one.
+With the third build, a zone of four nodes was killed 25 s into an evaluation whose sites were ordered already. It ended after 64 s with the same checksum, and 3,128 MiB on the fullest node.
+
+- **The search for predictors went beyond what its node had been sent.** The node then made those cells from all their sites. One patch took 10.7 s, and the fullest node gained about 220 MB of basis late in its regressions.
+  On 2.5 million local sites, regressions of level 3 chose details eleven hops away, where six are sent. Above that level, in a dataset of over 2^20 sites, twelve hops are now sent and the search stops there. The longest patch then took 5.0 to 5.7 s, and the bound did not move.
+- **One node decides.** In the slow runs the median node was busy for 40 to 46 s, and one for 81 to 88. Only the finest patches can be lent. The first group hosted every top level, and a node with a branch, which takes 6 to 14 s, had as many sites as the rest.
+  With the hosts side by side and spared, and the branches counted, the busiest had 50 s to the median's 40.
+- Ordering the sites takes 5 to 7 s there, with the end of the run.
+
+*Not built:* branches in two tiers. The rotations and the moments of a top cell are taken from all its sites, so its node would still go through them. By a count that spares a third of a branch.
+
+### The exact value
+
+`tests/millions.py` kept every frequency's matrix, which would be 630 GB for a hundred million sites. They are banded, and analytic in the mean of two radii, so it now interpolates their diagonals from 26 nodes.
+On 300,000 sites the two ways agree to 4e-16 in the log-likelihood, and 5e-13 in the values. Without writing the file, ten million take 18 s, and 99,995,088 take four minutes and 4.5 GB. With seed 1 their log-likelihood is -28675299.453795277.
+
+## A hundred million
+
+`cholla plan` refuses 400 nodes and accepts 410. But at ten million its figure was the median node's, and the fullest had 1.3 GiB more once a zone was lost. With that added it takes 630 nodes, so I asked for 672, in sixteen zones.
+Only 500 machines could be had. So I took the plan at its word, with 448. When that failed I tried once more, on 496 fresh nodes with `--receive-budget 192MiB` and no huge pages.
+
+Both runs had 99,995,088 shuffled sites of seed 1, and a `quick` build of 3b8d252e. The storage quota was 50 GiB, and `--failure-timeout` was 15, since this network delays the first packet between two machines. No node was lost.
+
+| | 448 machines | 496 |
+|---|---|---|
+| seconds to upload 6.0 GB | 36 | 34 |
+| to order the sites | 28 | 23 |
+| from the upload until the first attempt was stopped for memory | 106 | 103 |
+| until the second was too, and the evaluation **failed as `too_large`** | 162 | 159 |
+| GiB at a node's peak, by `cholla plan` | 2.63 | 2.49 |
+| on the median node | 2.55 | 2.70 |
+| nodes that reached their ceiling of 3.34 GiB | 44 * | 55 |
+| millions of sites: a node's share | 0.22 | 0.20 |
+| held by the median node, and by the fullest | 1.04, 1.94 * | 1.39, 2.81 |
+| such nodes that the refusal asked for | 676 | 763 |
+
+The figures with a star were read about 20 s before the end. No attempt was seen past 28% of its progress.
+
+**The target is missed.** With no answer there was nothing to check against the exact value, no later point to time, and no evaluation to destroy a zone under.
+Whether 672 or 1,000 machines would do is unknown, and the refusal's figure is only an estimate.
+
+- **`cholla plan` and admission accept a cluster that is too small.** They were within a tenth of the median node, but one full node stops the attempt.
+- **A node holds far more sites than is counted.** Admission allows 400,000 beyond its share. The median node had two to three times that, and the fullest four to six.
+- *Wrong guess:* that a tenth more nodes, and the two settings, would relieve the fullest. More nodes filled, and the median rose. I changed the three together, so I cannot say what each did.
+
+I have not found the cause. In the order of their ids the full nodes come in runs, so it may lie in certain regions of the rings. The waits that were reported were mostly for near pairs.
+I would look first at whether those tasks make cells from their sites, as the search for predictors did at ten million. ce1ec9f5, which these runs lacked, mends one such case with kept predictors. I do not know whether it matters here, where none are kept.
+
+For a later try: with the range at 0.101 and the nugget at 0.0995, the exact log-likelihood of the same values is -28676004.266593844.
+
+## From a million on 24 to four million on 96
+
+`bench/growth.py --seed 1 --server ...`, on the same kind of machines, one run each. Each cell has the median node and then the fullest, first on 24 and then on 96. The target is a growth of at most 30% on every node.
+The build is 19572719, but the rows with a star had a later one on 96, which favours them.
+
+| Model | MB resident | MB sent | Thousands of sites held |
+|---|---|---|---|
+| plain | 771, 974; 804, 1,036 | 144, 211; 125, 275 | 231, 311; 274, 430 |
+| known noise | 741, 974; 745, 1,107 | 129, 188; 135, 238 | 233, 291; 274, 406 |
+| nested | 968, 1,186; 1,050, 1,517 | 160, 221; 189, **417** | 246, 377; 291, 422 |
+| two rows a station * | 789, 955; 860, 1,101 | 157, 194; 176, **322** | 500, 614; 532, 754 |
+| four replicates * | 815, 1,132; 914, **2,117** | 171, 239; **235**, **486** | 264, 537; 293, **2,003** |
+| anisotropic * | 799, 899; 902, 1,164 | 146, 241; **195**, 311 | 228, 315; 297, 422 |
+| sphere | 905, 1,228; no answer | 233, 342 | 358, 864 |
+
+**The target is missed.** The fullest node's memory grows by under 30%, except with replicates. But the node that sends most grows by 27% or more.
+With replicates, one node holds two whole replicates at either size. I suspect the span that has the end of one and the start of the next, but have not looked. Covariates and logarithms were not run at this size.
+
+**Four million sites on the sphere gave no answer in three tries,** the longest of about two minutes. Two million, on local nodes, show the likely cause. The bound's term `passes` was 4.8 tolerances, where the probes' was 0.03, so the attempt went on to the precise forms, whose cost is quadratic.
+3b9f3e80 does the same, with 2.3 tolerances. I have not found why that term has doubled.
+
+Several runs were lost to my own scripts, which wiped the nodes while one was under way, or started empty nodes before the last cluster had gone.
+
+## What is left
+
+- Kept predictors still stop at four million sites, so a later point costs about four fifths of a first.
+- Each node holds 3 to 4 bytes for every site of the dataset, by a profile at ten million. Admission now counts 5, and not 10.
+- Draws, and leaving out whole sites, still load every row on every node.
