@@ -35,9 +35,9 @@ impl Office {
 
     /// Puts this format's rules in force, if they are not yet and can be.
     pub(super) async fn adopt_new_rules(&self) {
-        let are_in_force = self.voter.record.state().has_format_20();
+        let are_in_force = self.voter.record.state().has_format_22();
         if !are_in_force && self.is_upgrade_over() {
-            self.propose(Command::AdoptFormat20).await;
+            self.propose(Command::AdoptFormat22).await;
         }
     }
 

@@ -30,10 +30,21 @@ impl State {
         self.has_format_20 = true;
     }
 
+    /// Whether [`Command::AdoptFormat22`] has been applied.
+    pub fn has_format_22(&self) -> bool {
+        self.has_format_22
+    }
+
+    pub(super) fn adopt_format_22(&mut self) {
+        self.adopt_format_20();
+        self.has_format_22 = true;
+    }
+
     /// The latest format whose rules are in force, and the command that put them so. Only a release that can read that
     /// command knows them.
     pub fn rules_in_force(&self) -> Option<(u32, Command)> {
-        (self.has_format_20.then_some((20, Command::AdoptFormat20)))
+        (self.has_format_22.then_some((22, Command::AdoptFormat22)))
+            .or(self.has_format_20.then_some((20, Command::AdoptFormat20)))
             .or(self.has_format_19.then_some((19, Command::AdoptFormat19)))
             .or(self.keeps_every_file.then_some((18, Command::KeepEveryFile)))
     }

@@ -127,6 +127,8 @@ pub enum Command {
     /// From the leader, if its time of day is far from the record's. New fits are dated by that. It is logged
     /// only after [`AdoptFormat20`](Self::AdoptFormat20).
     NoteTimeOfDay(Stamp),
+    /// As [`AdoptFormat20`](Self::AdoptFormat20), which it implies, for format 22. Format 21 had no new rules.
+    AdoptFormat22,
 }
 
 impl Command {

@@ -163,6 +163,8 @@ pub struct State {
     /// The time of day less the record's time, in milliseconds, once that has been [noted](Command::NoteTimeOfDay).
     #[serde(default, skip_serializing_if = "is_default")]
     clock_offset: Option<i64>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_format_22: bool,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -244,6 +246,7 @@ impl State {
             Command::KeepEveryFile => self.keep_every_file(),
             Command::AdoptFormat19 => self.adopt_format_19(),
             Command::AdoptFormat20 => self.adopt_format_20(),
+            Command::AdoptFormat22 => self.adopt_format_22(),
             Command::NoteTimeOfDay(time) => self.clock_offset = Some(time as i64 - self.now as i64),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
