@@ -1,4 +1,4 @@
-"""Writes a release's session. From `tests`: python -m old_sessions.make COMMIT PROGRAM"""
+"""Writes a release's session. From `tests`: python -m old_sessions.make format-N COMMIT PROGRAM"""
 
 import json
 import os
@@ -48,7 +48,7 @@ def work(cluster, folder):
     }
 
 
-def main(commit, program):
+def main(release, commit, program):
     here = Path(__file__).parent
     with tempfile.TemporaryDirectory() as name:
         package = subprocess.check_output(["git", "-C", here.parents[1], "archive", commit, "clients/python/src"])
@@ -57,7 +57,7 @@ def main(commit, program):
         cluster.command[0] = program
         with cluster:
             (folder / "answers.json").write_text(json.dumps(work(cluster, folder)))
-        with tarfile.open(here / f"{commit}.tar.xz", "w:xz") as archive:
+        with tarfile.open(here / f"{release}.tar.xz", "w:xz") as archive:
             for kept in KEPT:
                 archive.add(folder / kept, kept)
 

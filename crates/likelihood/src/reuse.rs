@@ -129,7 +129,7 @@ impl<'a> Reuse<'a> {
             error_bound: means.coefficient_error,
             logdet_information: None,
         });
-        spent.add(&self.attempt.spent);
+        spent.add(&self.attempt.progress.spent);
         let answer = Answer {
             loglik: 0.0,
             logdet: 0.0,
@@ -141,7 +141,7 @@ impl<'a> Reuse<'a> {
             gradient: Gradient::default(),
             checksum: prediction.checksum(),
             prediction: Some(prediction),
-            retries: self.attempt.retries.clone(),
+            retries: self.attempt.progress.retries.clone(),
             learned_from: None,
             predictors_from: None,
             experience: None,

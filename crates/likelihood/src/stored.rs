@@ -38,8 +38,8 @@ impl Attempt {
         };
         let turns_new_sites =
             !model.metric().is_euclidean() && !request.places.are_left_out() && request.targets(n) > 0;
-        self.stations.unwrap_or(n) >= FEWEST_STORED
-            && !self.holds_all_sites
+        self.size.stations.unwrap_or(n) >= FEWEST_STORED
+            && !self.memory.holds_all_sites
             && !self.seeks_variances()
             && self.has_hierarchy()
             && request.product != Some(Product::EveryEntry)
@@ -73,11 +73,11 @@ impl Attempt {
             return Some(Verdict::Refused(why));
         }
         // It must be admitted again, as the whole dataset takes more memory. What has been counted need not be again.
-        let again = |next: Self| Verdict::Again(Self { holds_all_sites: true, ..next });
+        let again = |next: Self| Verdict::Again(next.with(|it| it.memory.holds_all_sites = true));
         if !stations.suit(model) {
             return Some(again(self.clone()));
         }
-        let with_stations = || Self { stations: Some(stations.count()), ..self.clone() };
+        let with_stations = || self.clone().with(|it| it.size.stations = Some(stations.count()));
         let counted = (stations.count() < FEWEST_STORED).then(|| self.counted(problem))?;
         Some(counted.map_or_else(Verdict::Refused, |next| again(next.unwrap_or_else(with_stations))))
     }

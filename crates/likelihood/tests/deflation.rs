@@ -176,8 +176,10 @@ fn without_memory_for_it_the_next_attempt_has_better_regressions_and_the_same_de
 #[test]
 fn a_repair_that_had_no_memory_for_it_starts_over_and_gives_the_bits_of_its_twin() {
     let Missing { problem, attempt, .. } = Missing::new(1_500, far_field(Case::Medium.model()), 1);
-    let stopped = Trial::on(2).run(&problem, attempt.clone(), Cramped).unwrap().0;
-    let Verdict::Again(next) = stopped.after_repair(&attempt) else { panic!("it was not stopped") };
+    let repaired = Trial { room: likelihood::Unconstrained { lost_a_node: true }, ..Trial::on(2) };
+    let Verdict::Again(next) = repaired.run(&problem, attempt.clone(), Cramped).unwrap().0 else {
+        panic!("it was not stopped")
+    };
     let [twin, answer] = [attempt, next].map(|attempt| Trial::on(2).answer(&problem, attempt));
     assert_eq!((answer.checksum, answer.loglik), (twin.checksum, twin.loglik));
 }

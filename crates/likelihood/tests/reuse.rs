@@ -35,7 +35,7 @@ fn map_of(verdict: Verdict) -> Option<Prediction> {
     match verdict {
         Verdict::Answer(answer) => answer.prediction,
         Verdict::Again(_) => None,
-        Verdict::Refused(why) => panic!("{why}"),
+        other => panic!("{other:?}"),
     }
 }
 

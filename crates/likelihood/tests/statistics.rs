@@ -89,7 +89,7 @@ fn a_flipped_bit_in_any_vector_is_caught_or_bounded() {
                         Verdict::Answer(answer) => {
                             assert!(keeps_its_bounds(&answer, &truth), "{flip:?} {mode:?}")
                         }
-                        Verdict::Again(_) | Verdict::Refused(_) => stopped += 1,
+                        _ => stopped += 1,
                     }
                 }
             }

@@ -112,6 +112,7 @@ fn times_stopped(harm: Harm, model: Model) -> usize {
                     stopped += 1;
                 }
                 Verdict::Refused(_) => stopped += 1,
+                Verdict::Short(..) => panic!("{tamper:?} ran out of memory"),
             }
         }
     }
@@ -185,7 +186,7 @@ fn harm_to_a_tile_of_low_rank_is_caught_or_is_within_the_bound() {
             Verdict::Answer(_) if gross.contains(&bit) => panic!("{tamper:?} was not stopped"),
             Verdict::Answer(answer) => answer,
             Verdict::Again(next) => trial.answer(&problem, next),
-            Verdict::Refused(why) => panic!("{tamper:?}: {why}"),
+            other => panic!("{tamper:?}: {other:?}"),
         };
         assert!((answer.loglik / truth - 1.0).abs() <= answer.error_bound, "{tamper:?}");
     }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use geometry::Census;
 use ledger::{Caller, EvaluationState, Ledger, Role, Run, Submission};
-use likelihood::{Attempt, Experience, Forecast, Machine};
+use likelihood::{Attempt, Experience, Machine};
 
 use super::build::BUILD_MARK;
 use super::records::{self, Asked, Earlier, Saved};
+use super::{pricing, requests};
 
 /// A fit's queue is cut into stretches of this length, and an evaluation awaits only one of its own stretch.
 const STRETCH: u64 = 64;
@@ -27,7 +28,7 @@ pub async fn in_its_batch(
     let first_attempt = |evaluation: &ledger::Evaluation| {
         let asked = records::decode::<Asked>(&evaluation.request).ok();
         let asked = asked.filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
-        let (first, _) = records::first_attempt(&asked.request, None, census, None).ok()?;
+        let (first, _) = requests::first_attempt(&asked.request, None, census, None).ok()?;
         Some((evaluation.seq, records::taught(first, earlier)))
     };
     let Some(seq) = own.worth_awaiting(fit.n, ahead.iter().filter_map(first_attempt)) else {
@@ -37,7 +38,7 @@ pub async fn in_its_batch(
     if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
         return Ok(submission);
     }
-    let (attempt, demand) = records::price(own.awaiting(seq), fit.n, machine);
+    let (attempt, demand) = pricing::price(own.awaiting(seq), fit.n, machine);
     let demand = ledger::Demand { is_raised: submission.demand.is_raised, ..demand };
     Ok(Submission { attempt, demand, ..submission })
 }
@@ -60,9 +61,7 @@ pub async fn after_awaiting(
         EvaluationState::Queued | EvaluationState::Running => return Err(unreadable()),
     };
     let experience = experience.and_then(|it| serde_json::from_value::<Experience>(it).ok());
-    let needs = |attempt: &Attempt| {
-        records::demand(attempt, run.dataset.n, &Forecast::new(run.dataset.n, attempt, machine))
-    };
+    let needs = |attempt: &Attempt| pricing::demand_of(attempt, run.dataset.n, machine);
     let admitted = needs(&attempt);
     let attempt = attempt.after_awaiting(experience.as_ref());
     let ledger::Demand { bytes, bytes_per_node, .. } = needs(&attempt);

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use super::crew::Crew;
 use super::memory::sizes;
 use super::records::Earlier;
-use super::{Node, records};
+use super::{Node, pricing, records, requests};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_secs(30);
@@ -160,7 +160,7 @@ fn demand(node: &Node, drive: &Drive, spec: &Optimize) -> Option<ledger::Demand>
     let model = spec.model().ok()?.with("nugget", 0.1);
     let request = request(spec, &model, model.names().map(Into::into).collect());
     let (submission, _) =
-        records::submission(request, records::census(&drive.dataset), None, None, node.machine).ok()?;
+        pricing::submission(request, requests::census(&drive.dataset), None, None, node.machine).ok()?;
     (submission.demand.useful_nodes > 1).then_some(submission.demand)
 }
 
@@ -278,18 +278,18 @@ impl Driver<'_> {
         &mut self,
         Start { model, correction, leads }: Start,
     ) -> Result<ledger::Evaluation, Halt> {
-        let (submission, _) = records::submission(
+        let (submission, _) = pricing::submission(
             request(&self.spec, &model, self.derivatives.clone()),
-            records::census(&self.drive.dataset),
+            requests::census(&self.drive.dataset),
             None,
             self.earlier.as_ref(),
             self.node.machine,
         )?;
         let Drive { caller, fit, dataset, .. } = self.drive;
         let (ledger, machine) = (&self.node.ledger, self.node.machine);
-        let to = records::Destination { fit: *fit, rows: dataset.n, is_search: true };
+        let to = pricing::Destination { fit: *fit, rows: dataset.n, is_search: true };
         let price =
-            || records::for_its_fit((ledger, machine), to, ledger.most_seconds(caller), submission.clone());
+            || pricing::for_its_fit((ledger, machine), to, ledger.most_seconds(caller), submission.clone());
         let mut submission = persist(price).await?;
         if leads.is_some() {
             let mut asked: records::Asked = records::decode(&submission.request)?;

@@ -24,7 +24,7 @@ use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
-use super::{Node, blocking, driver, maps, records, watchdog};
+use super::{Node, blocking, driver, maps, pricing, records, watchdog};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
@@ -143,15 +143,15 @@ async fn start_afresh(node: &Node, run: &Run) {
     let price = move |run: Run| async move {
         let sites =
             OptionFuture::from(run.sites.map(|id| node.ledger.dataset(reader, id))).await.transpose()?;
-        let submission = match records::afresh(&run, sites.as_ref(), node.machine) {
+        let submission = match pricing::afresh(&run, sites.as_ref(), node.machine) {
             Ok(submission) => submission,
             Err(error) => return Ok(records::refusal(&error)),
         };
         let is_search = node.ledger.fit(reader, run.fit, Duration::ZERO).await?.spec.is_some();
-        let to = records::Destination { fit: run.fit, rows: run.dataset.n, is_search };
+        let to = pricing::Destination { fit: run.fit, rows: run.dataset.n, is_search };
         let most_seconds = std::future::ready(Ok(run.most_seconds));
         let ledger::Submission { attempt, demand, .. } =
-            records::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
+            pricing::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
         let members = node.ledger.status(reader).await?.members;
         let memories = Vec::from_iter(members.iter().map(|member| member.profile.memory));
         Ok(ledger::Verdict::Again { attempt, demand: with_the_benefit_of_the_doubt(demand, &memories) })
@@ -343,6 +343,14 @@ fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
 
 async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
     let Some(assigned) = assigned(&node, run) else { return };
+    let is_over = matches!(verdict, Verdict::Answer(_) | Verdict::Refused(_));
+    let admitted = if is_over { None } else { records::attempt(&assigned.attempt) };
+    if let Some(admitted) = admitted.as_ref().filter(|it| verdict.is_unsettled(it)) {
+        let ledger = &node.ledger;
+        let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
+        let Some(memories) = persevere(&node, run, memories).await else { return };
+        verdict = verdict.settle(admitted, &pricing::Capacity::after(&assigned, node.machine, &memories));
+    }
     if let Verdict::Again(next) = &verdict
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
     {
@@ -352,33 +360,10 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             _ => tracing::info!(run, ?method, %reason, "trying again"),
         }
     }
-    if let Some(repaired) = assigned.handovers.first().and_then(|_| records::attempt(&assigned.attempt)) {
-        verdict = verdict.after_repair(&repaired);
-    }
-    let ledger = &node.ledger;
-    let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
-    if let Verdict::Again(next) = &mut verdict
-        && let Some(before) = records::attempt(&assigned.attempt).filter(|it| next.asks_for_more_than(it))
-    {
-        let Some(memories) = persevere(&node, run, memories).await else { return };
-        let gang = (assigned.survivors().len(), !assigned.handovers.is_empty());
-        match records::within(next.clone(), &before, assigned.dataset.n, node.machine, &memories, gang) {
-            Ok(less) => *next = less,
-            Err(error) => return refuse(&node, run, &error),
-        }
-    }
-    if let Verdict::Again(next) = &mut verdict
-        && let Some(substitute) = records::attempt(&assigned.attempt).and_then(|it| next.substitute(&it))
-    {
-        let Some([_, all]) = persevere(&node, run, memories).await else { return };
-        if !records::is_affordable(next, &assigned, node.machine, &all) {
-            *next = substitute;
-        }
-    }
     if let Verdict::Again(next) = &verdict
-        && records::attempt(&assigned.attempt).is_some_and(|before| before.only_counts())
+        && admitted.is_some_and(|it| it.only_counts())
         && let Some(error) =
-            records::refusal_for_the_spare((&node.ledger, node.machine), &assigned, next).await
+            pricing::refusal_for_the_spare((&node.ledger, node.machine), &assigned, next).await
     {
         return refuse(&node, run, &error);
     }
@@ -391,7 +376,8 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             };
             ledger::Verdict::Answer(record)
         }
-        Verdict::Again(attempt) => records::again(attempt, assigned.dataset.n, node.machine),
+        Verdict::Again(attempt) => pricing::again(attempt, assigned.dataset.n, node.machine),
+        Verdict::Short(..) => unreachable!("a shortage has been settled"),
         Verdict::Refused(why) => {
             ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
         }

@@ -23,9 +23,12 @@ mod options;
 mod parts;
 mod prepared;
 mod preparing;
-pub mod reader;
 #[allow(missing_docs, reason = "public only for the command line")]
-pub mod records;
+pub mod pricing;
+pub mod reader;
+mod records;
+#[allow(missing_docs, reason = "public only for the command line")]
+pub mod requests;
 pub(crate) mod secrets;
 mod seeds;
 pub(crate) mod shares;

@@ -6,7 +6,7 @@ use api::{Error, Method, NewEvaluation, Precision};
 use indicatif::HumanBytes;
 use likelihood::{Attempt, Difficulty, Forecast, Machine, Problem};
 use node::memory::sizes;
-use node::{Budget, parse_size, records};
+use node::{Budget, parse_size, pricing, requests};
 use serde::Serialize;
 
 use super::data::{ColumnOptions, Data, Terms};
@@ -96,7 +96,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let budget = Budget::new(options.memory, None).map_err(invalid)?;
     let machine = Machine { threads: budget.workers(options.threads.into()), flops, network };
     let forecast = Forecast::new(sites, &attempt, machine).at(difficulty);
-    let (demand, most) = (records::demand(&attempt, sites, &forecast), usize::from(options.nodes));
+    let (demand, most) = (pricing::demand(&attempt, sites, &forecast), usize::from(options.nodes));
     let [spread, on_each] = sizes::inputs(sites, &attempt);
     let inputs = |nodes: usize| spread / nodes as u64 + on_each;
     let memory = |nodes: usize| ledger::footprint(&demand, nodes);
@@ -106,7 +106,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);
     // The cluster accepts it by its size alone, and finds out how hard it is by trying.
     let (submitted, memories) =
-        (records::demand(&first, sites, &Forecast::new(sites, &first, machine)), vec![capacity; most]);
+        (pricing::demand(&first, sites, &Forecast::new(sites, &first, machine)), vec![capacity; most]);
     let plan = Plan {
         sites,
         method: attempt.method().into(),
@@ -173,7 +173,7 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
     let repeats = dataset.as_ref().map_or(0, |it| sites.saturating_sub(it.sites().estimate_distinct()));
     let census = geometry::Census { rows: sites, repeats, checks_labels: true };
     let by = |method| {
-        records::first_attempt(&NewEvaluation { method, ..request.clone() }, None, census, None)
+        requests::first_attempt(&NewEvaluation { method, ..request.clone() }, None, census, None)
             .map(|it| it.0)
     };
     let is_for_a_point = options.parameters.any() || options.fit.is_some() && dataset.is_some();

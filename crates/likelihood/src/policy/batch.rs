@@ -30,17 +30,17 @@ impl Attempt {
 
     /// The same attempt, to be started once evaluation `seq` has ended.
     pub fn awaiting(self, seq: u64) -> Self {
-        Self { awaits: Some(seq), ..self }
+        self.with(|it| it.progress.awaits = Some(seq))
     }
 
     /// The evaluation whose outcome each node must [give it](Self::after_awaiting) before it is run.
     pub fn awaits(&self) -> Option<u64> {
-        self.awaits
+        self.progress.awaits
     }
 
     /// The attempt to run, now that the awaited evaluation has ended with this `experience`, or with none.
     pub fn after_awaiting(mut self, experience: Option<&Experience>) -> Self {
-        match self.awaits.take().zip(experience) {
+        match self.progress.awaits.take().zip(experience) {
             Some((seq, experience)) => self.learning_from(seq, experience),
             None => self,
         }
@@ -49,7 +49,7 @@ impl Attempt {
     /// Whether it is expected to choose its predictors, and to hand them on.
     pub fn would_be_an_anchor(&self, rows: usize) -> bool {
         rows >= Experience::FEWEST_SITES
-            && self.stations.unwrap_or(rows) <= super::anchor::MOST_SITES
+            && self.size.stations.unwrap_or(rows) <= super::anchor::MOST_SITES
             && self.has_hierarchy()
             && self.request.targets(rows) == 0
             && self.wanted_predictors().is_none()

@@ -11,6 +11,7 @@ use problem::summaries::Summaries;
 use problem::{Problem, Targets};
 use queries::{HoldOut, Prediction};
 
+use super::size::Size;
 use super::{Attempt, Refusal};
 
 /// Up to so many sites, a hold-out is in all double. That is cheap, and its errors stay small beside the wildest values.
@@ -18,18 +19,18 @@ const MOST_IN_DOUBLE: usize = 5_000;
 
 impl Attempt {
     fn wanted_hold_out(&self) -> Option<&HoldOut> {
-        self.screening.wanted().or(self.replacements.wanted())
+        self.progress.screening.wanted().or(self.progress.replacements.wanted())
     }
 
     /// If it is at a hold-out: the attempt that wants that, and which one it is.
     pub(crate) fn hold_out(&self) -> Option<(&Self, &HoldOut)> {
-        self.serves.as_deref().and_then(|(served, _)| Some((served, served.wanted_hold_out()?)))
+        self.progress.serves.as_deref().and_then(|(served, _)| Some((served, served.wanted_hold_out()?)))
     }
 
     /// Itself, or the first attempt at a hold-out that it wants before, on a dataset of so many `rows`.
     pub(crate) fn or_its_hold_out(self, rows: usize) -> Self {
         let Some(HoldOut { targets, .. }) = self.wanted_hold_out() else { return self };
-        let sites = self.stations.unwrap_or(rows);
+        let sites = self.size.stations.unwrap_or(rows);
         let is_small = sites <= MOST_IN_DOUBLE && !self.request.model.is_of_panels();
         let listed = [("row".into(), targets.iter().copied().map(f64::from).collect())];
         let request = Request {
@@ -42,10 +43,12 @@ impl Attempt {
             ..self.request.clone()
         };
         let first = Self::first(request, sites);
-        let first = if self.method == Method::Kronecker { first.by_modes() } else { first };
-        let Self { nth, stations, levels, panel, .. } = self;
-        let (spent, serves) = (self.spent.clone(), Some(Box::new((self, rows))));
-        Self { nth, stations, levels, panel, holds_all_sites: true, spent, serves, ..first }
+        let mut first = if self.method == Method::Kronecker { first.by_modes() } else { first };
+        first.size = Size { fewest_stations: None, only_counts: false, ..self.size };
+        (first.accuracy.nth, first.memory.holds_all_sites) = (self.accuracy.nth, true);
+        first.progress.spent = self.progress.spent.clone();
+        first.progress.serves = Some(Box::new((self, rows)));
+        first
     }
 
     /// The `rows` that its hold-out keeps, with the values that any screening has mended. Nothing unless it is at one.
@@ -84,19 +87,19 @@ impl Attempt {
         for (variance, &row) in found.variance.iter_mut().zip(targets) {
             *variance += model.noise(&marked, row as usize);
         }
-        let mut next = Self { spent, ..served.clone() };
+        let mut next = served.clone().with(|it| it.progress.spent = spent);
         match served.request.screen {
-            Some(limit) => next.screening.take_in(&found, (all.values(), &marked), model, limit),
-            None => next.replacements.take_in(Some(found)),
+            Some(limit) => next.progress.screening.take_in(&found, (all.values(), &marked), model, limit),
+            None => next.progress.replacements.take_in(Some(found)),
         }
         Ok(next.or_its_hold_out(all.len()))
     }
 
     /// What follows if it is at a hold-out, and that is refused.
     pub fn without_hold_out(&self) -> Option<Self> {
-        let (mut next, rows) = self.serves.as_deref()?.clone();
-        next.screening.do_without();
-        next.replacements.take_in(None);
+        let (mut next, rows) = self.progress.serves.as_deref()?.clone();
+        next.progress.screening.do_without();
+        next.progress.replacements.take_in(None);
         Some(next.or_its_hold_out(rows))
     }
 }

@@ -12,6 +12,8 @@ mod experience;
 mod hold_out;
 pub(crate) mod repeats;
 pub(crate) mod retry;
+mod shortage;
+mod size;
 mod tuning;
 pub(crate) mod variances;
 mod verdict;
@@ -20,6 +22,10 @@ pub(crate) use self::anchor::Found;
 pub use self::anchor::Wanted;
 pub use self::attempt::Attempt;
 pub use self::experience::Experience;
+pub(crate) use self::shortage::Lack;
+#[cfg(feature = "testing")]
+pub use self::shortage::Unconstrained;
+pub use self::shortage::{Cluster, Members, Shortage};
 pub use self::verdict::{Answer, Refusal, Verdict};
 
 /// With more sites, nothing is tried unasked that takes time in their square. It would take days of a core.

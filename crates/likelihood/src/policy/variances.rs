@@ -49,7 +49,7 @@ impl Variances {
         map: &Prediction,
         coefficients: Option<&Coefficients>,
     ) -> Option<Self> {
-        let Keeping::Brings(origin) = attempt.keeping else { return None };
+        let Keeping::Brings(origin) = attempt.progress.keeping else { return None };
         let prediction = Prediction { mean: Vec::new(), mean_error_bound: 0.0, ..map.clone() };
         let of_coefficients = coefficients.map_or(Vec::new(), |it| it.covariance.clone());
         let unsealed = Self { origin, prediction, of_coefficients, seal: 0 };
@@ -84,24 +84,25 @@ impl Attempt {
             && request.gradient.is_empty();
         let is_free = request.precision == Mode::Mixed
             && (request.method, request.product, request.tile, request.trace) == (None, None, None, false);
-        let has_plain_rows = (self.stations, self.fewest_stations, self.only_counts) == (None, None, false)
+        let has_plain_rows = (self.size.stations, self.size.fewest_stations, self.size.only_counts)
+            == (None, None, false)
             && (model.nugget() > 0.0 || marks.noise.is_some())
             && marks.replicate.is_none()
             && !model.has_time();
         let is_large =
             (Experience::FEWEST_SITES..=MOST_SITES).contains(&rows) && self.method == Method::Multiscale;
         (is_plain_map && is_free && has_plain_rows && is_large)
-            .then_some(Self { keeping: Keeping::Seeks, ..self })
+            .then(|| self.with(|it| it.progress.keeping = Keeping::Seeks))
     }
 
     /// Whether it is such a try. It then runs as a [`Reuse`](crate::Reuse), and not as an [`Evaluation`](crate::Evaluation).
     pub fn seeks_variances(&self) -> bool {
-        matches!(self.keeping, Keeping::Seeks)
+        matches!(self.progress.keeping, Keeping::Seeks)
     }
 
     /// The usual first try, which follows.
     pub(crate) fn handing_on(&self, keeping: Keeping) -> Verdict {
-        let mut next = Self { keeping, ..self.clone() };
+        let mut next = self.clone().with(|it| it.progress.keeping = keeping);
         next.request.predict.take_if(|_| self.request.places != Places::Listed);
         Verdict::Again(next)
     }

@@ -9,6 +9,7 @@ use tile::{Intact, checksum_of};
 
 use super::attempt::Attempt;
 use super::experience::Experience;
+use super::shortage::Shortage;
 use super::variances::Variances;
 use crate::report::{Report, Retry};
 
@@ -19,6 +20,8 @@ pub enum Verdict {
     Answer(Answer),
     /// It did not, and this should be run next.
     Again(Attempt),
+    /// This attempt lacked memory. What follows depends on the cluster, and must be [settled](Self::settle).
+    Short(Attempt, Shortage),
     /// No attempt can succeed.
     Refused(Refusal),
 }
@@ -173,6 +176,11 @@ pub enum Refusal {
         "the factor outgrew the nodes' memory, though more was set aside at each try; add nodes or memory"
     )]
     OutOfMemory,
+    /// Every gang that it had lost a node, and the cluster has no more memory to give it.
+    #[error(
+        "it ran out of memory again and again after losing a node; mend that node or add one, and submit it again"
+    )]
+    OutOfMemoryAfterLosses,
     /// Every attempt found that numbers had changed in memory.
     #[error(
         "numbers changed in the nodes' memory at every attempt; test the nodes' hardware, and submit again"
@@ -222,7 +230,7 @@ impl Refusal {
             | Self::TooSmooth => "inaccurate",
             Self::ReceiveBudget { .. } | Self::OutOfMemory => "too_large",
             Self::Damaged | Self::Bug(_) | Self::Stuck(_) => "internal",
-            Self::Unfetched => "unavailable",
+            Self::Unfetched | Self::OutOfMemoryAfterLosses => "unavailable",
         }
     }
 }

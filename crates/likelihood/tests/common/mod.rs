@@ -197,6 +197,8 @@ pub struct Trial {
     pub ceiling: Ceiling,
     /// Whether each node starts with nothing but the dataset. Otherwise all share what is kept with the problem.
     pub is_cold: bool,
+    /// What a lack of memory is settled by.
+    pub room: likelihood::Unconstrained,
 }
 
 impl Trial {
@@ -210,6 +212,7 @@ impl Trial {
             admitted: 0,
             ceiling: Ceiling::NONE,
             is_cold: false,
+            room: Default::default(),
         }
     }
 
@@ -239,7 +242,9 @@ impl Trial {
         let allowed = || 100_000_000_000 + stints.get() * self.faults.jitter / 4;
         let (summary, measures) = simulation.run(Class::Ending.at([]), 20_000_000_000, allowed)?;
         match summary {
-            Summary::Ending(ending) => Ok((evaluation.verdict(&ending), measures)),
+            Summary::Ending(ending) => {
+                Ok((evaluation.verdict(&ending).settle(&attempt, &self.room), measures))
+            }
             other => Err(format!("the graph ended in {other:?}")),
         }
     }

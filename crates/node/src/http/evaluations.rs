@@ -16,6 +16,7 @@ use super::datasets::{refuse_doubted, refuse_doubted_among};
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
+use crate::pricing;
 use crate::records::{self, Asked, Earlier, Saved};
 use crate::{batches, maps};
 
@@ -60,11 +61,11 @@ pub async fn submit(
     let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
     let machine = app.node.machine;
     let lesson = earlier.clone();
-    let price = move || records::submission(request, census, predict_at.as_ref(), lesson.as_ref(), machine);
+    let price = move || pricing::submission(request, census, predict_at.as_ref(), lesson.as_ref(), machine);
     let (submission, apart) = app.aside(price).await?;
-    let to = records::Destination { fit: id, rows: fit.n, is_search: false };
+    let to = pricing::Destination { fit: id, rows: fit.n, is_search: false };
     let submission =
-        records::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
+        pricing::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
             .await?;
     let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
     let submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;

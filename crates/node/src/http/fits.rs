@@ -20,7 +20,7 @@ use super::holding::PATIENCE_WITH_RUNS;
 use super::listing::{self, Range};
 use super::loans::Loan;
 use crate::memory::sizes;
-use crate::records;
+use crate::{records, requests};
 
 /// In characters.
 const LONGEST_NAME: usize = 200;
@@ -114,7 +114,7 @@ async fn resolve_search(
         optimize.effects.get_or_insert(Effects::Automatic);
     }
     let dataset = app.ledger.dataset(caller, dataset).await?;
-    records::check_tile(optimize.tile, dataset.n)?;
+    requests::check_tile(optimize.tile, dataset.n)?;
     refuse_doubted(
         &dataset.doubts,
         &optimize.model().map_err(api::invalid)?,

@@ -1,0 +1,117 @@
+//! How large a problem is, which can differ from its number of rows, and the attempts that only count that.
+
+use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError};
+use geometry::Census;
+use method::{Budget, PanelSize};
+use problem::Problem;
+use problem::request::{Method, Places, Request};
+use problem::stations::Stations;
+use serde::{Deserialize, Serialize};
+
+use super::{Attempt, Refusal};
+
+/// What an attempt's forecast goes by, beside the number of rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Size {
+    /// How many stations the rows make, if they are known to be merged.
+    pub stations: Option<usize>,
+    /// The fewest that they may make, if that depends on their times or replicates and is not known.
+    pub fewest_stations: Option<usize>,
+    /// How many levels its random effects have, once they are counted.
+    pub levels: usize,
+    /// Its rows as a panel, once they are counted.
+    pub panel: PanelSize,
+    /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Attempt::counted) them.
+    pub only_counts: bool,
+}
+
+impl Size {
+    pub fn of_rows(rows: usize) -> Self {
+        let panel = PanelSize::guess(Census { rows, repeats: 0, checks_labels: true });
+        Self { stations: None, fewest_stations: None, levels: 0, panel, only_counts: false }
+    }
+}
+
+impl Attempt {
+    /// The first try on a dataset. If its rows are sure to be merged, the method and the forecast go by their stations.
+    pub fn first_on(request: Request, census @ Census { rows, repeats, .. }: Census) -> Self {
+        if request.model.is_of_panels() {
+            let first = Self::first(request, rows);
+            let counting = |panel| first.with(|it| (it.size.panel, it.size.only_counts) = (panel, true));
+            // The filter would ask one node for all the memory. Until they are counted, so many stations have one time.
+            return match rows - repeats > MAX_STATIONS {
+                true => counting(PanelSize { stations: MAX_STATIONS + 1, visits: 1, longest: 1 }).by_modes(),
+                false => counting(PanelSize::guess(census)),
+            };
+        }
+        // This allows for the error of the estimate.
+        let sites = ((rows - repeats) as f64 * 1.05) as usize;
+        let has_labels = request.marks.replicate.is_some() || request.marks.effects.is_some();
+        let goes_by_site = !has_labels && !request.model.has_time();
+        let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
+        let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
+        let only_counts = request.model.effect_variance().is_some();
+        let first = Self::first(request, stations.unwrap_or(rows));
+        Self { size: Size { stations, fewest_stations, only_counts, ..first.size }, ..first }
+    }
+
+    /// For a first try whose rows would be refused for their number: one that finds out whether they merge, or how large
+    /// their panel is. Nothing if that is known.
+    pub fn counting_stations(mut self) -> Option<Self> {
+        let size = &mut self.size;
+        if size.only_counts && self.method == Method::Kalman {
+            size.panel = PanelSize { stations: 1, visits: 1, longest: 1 };
+        } else {
+            (size.stations, size.only_counts) = (Some(size.fewest_stations.take()?), true);
+        }
+        Some(self)
+    }
+
+    /// Whether it came from [`counting_stations`](Self::counting_stations), or has random effects or a panel that are not yet counted.
+    pub fn only_counts(&self) -> bool {
+        self.size.only_counts
+    }
+
+    /// What follows if it [only counts](Self::only_counts): the same try, which must be admitted again at its true size.
+    /// A panel that is no larger than was guessed goes on as it is.
+    pub fn counted(&self, problem: &Problem) -> Result<Option<Self>, Refusal> {
+        if !self.size.only_counts {
+            return Ok(None);
+        }
+        let mut next = self.clone().with(|it| it.size.only_counts = false);
+        next.request.predict.take_if(|_| self.request.places != Places::Listed);
+        if self.request.model.is_of_panels() {
+            let placed = self.placed(problem)?;
+            let problem = placed.as_deref().unwrap_or(problem);
+            next.size.panel = PanelSize::of(&problem.panel(&self.request.model));
+            if kronecker::takes(&self.request, problem).map_err(Refusal::Input)? {
+                return Ok(Some(next.by_modes()));
+            }
+            let is_larger = !self.size.panel.covers(next.size.panel);
+            return Ok(is_larger.then(|| next.by(Method::Kalman, Budget::AllDouble)));
+        }
+        let merged = problem.merged(&self.request.model, &self.request.marks);
+        let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
+        next.size.stations = stations.or(problem.stations().map(|stored| stored.count()));
+        // Rows that make the matrix singular are left unmerged. Their number must not hide the reason.
+        if next.size.stations.is_none() && self.request.model.nugget() == 0.0 {
+            super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem))?;
+        }
+        let levels = self.request.model.effect_variance().map(|_| problem.levels(&self.request.marks));
+        next.size.levels = levels.transpose().map_err(MeanError::Data)?.map_or(0, |it| it.0);
+        if next.size.levels > MAX_LEVELS {
+            return Err(MeanError::TooManyLevels(next.size.levels).into());
+        }
+        Ok(Some(next))
+    }
+
+    /// About how many stations it is expected to merge the rows into, if that is known.
+    pub fn stations(&self) -> Option<usize> {
+        self.size.stations
+    }
+
+    /// How many vectors it solves for beside the values: the terms of the mean, and the levels that it has counted.
+    pub fn terms(&self) -> usize {
+        self.request.mean.terms() + self.size.levels
+    }
+}
