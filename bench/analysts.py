@@ -1,15 +1,22 @@
 #!/usr/bin/env python3
 """Twelve analysts fit their models at once: how many correct evaluations an hour?
 
-Each analyst maximizes a likelihood by Nelder-Mead in log parameters, through the public
-API, and starts another fit when one ends. Exits with 1 if any answer is wrong.
+    bench/analysts.py --nodes 28 --sites 100000 --json new.json --against old.json      whole paths
+    bench/analysts.py --server URLS --sites 800000 --warmup 75 --seconds 240            a window of a large cluster
 
-With --own-tokens each has a token and uploads a mirror image of their dataset, so they share nothing but the nodes.
+Each analyst has a token and a dataset, and maximizes its likelihood by Nelder-Mead from a far start, one point at a time,
+through the public API. Four have `cities`; two each have `medium`, `strong`, `sphere` and `rings`. Each starts another fit when
+one ends. Without --seconds, the load lasts until all have ended their first. Exits with 1 if any answer is wrong.
+
+One seed gives two programs the same points, so --against can hold each answer against the other's. `exact_rings.py` holds
+those on the rings against exact ones.
 """
 
 import argparse
 import collections
 import dataclasses
+import itertools
+import json
 import math
 import random
 import statistics
@@ -17,25 +24,19 @@ import sys
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
 
 import harness
 import nelder_mead
 import referee
 from datasets import Data
 
-# Dataset i has case CASE_ORDER[i]; analyst a works on dataset POPULARITY[a]; both wrap round.
-CASE_ORDER = ["medium", "cities", "strong"]
-POPULARITY = [0, 1, 2, 3, 1, 0, 1, 2, 1, 0, 1, 2]
-# The box that an analyst would search, and how far (in logs) a first guess may be off.
-LIMITS = {
-    "variance": (0.01, 100),
-    "range": (0.001, 10),
-    "smoothness": (0.1, 3),
-    "nugget": (1e-4, 10),
-}
+# Dataset i has case CASE_ORDER[i]; analyst a works on dataset POPULARITY[a], which wraps round.
+CASE_ORDER = ["cities", "medium", "strong", "sphere", "rings"]
+POPULARITY = [0, 1, 2, 3, 4, 0, 0, 1, 2, 3, 4, 0]
+# The box that an analyst would search, as factors of the true parameters, and how far (in logs) a first guess may be off.
+LIMITS = {"variance": (0.01, 100), "range": (0.01, 100), "smoothness": (0.2, 6), "nugget": (0.002, 200)}
 SCATTER = {"variance": 0.7, "range": 0.7, "smoothness": 0.3, "nugget": 0.7}
-WEIGHT_SITES = 20_000
-EVALUATIONS_A_FIT = 150
 
 
 @dataclasses.dataclass(frozen=True)
@@ -50,7 +51,7 @@ class Dataset:
 
     @property
     def sites(self):
-        return self.data.sites
+        return self.data.rows
 
 
 @dataclasses.dataclass
@@ -63,36 +64,35 @@ class Outcome:
 
 
 class Search:
-    """One simplex, and the values of its current batch that have come back so far."""
+    """One simplex, and the values that have come back so far."""
 
-    def __init__(self, case, rng):
-        truth = harness.CASES[case]
+    def __init__(self, truth, points, rng):
         start = [math.log(truth[name]) + rng.uniform(-off, off) for name, off in SCATTER.items()]
-        self.steps = nelder_mead.search(start, budget=EVALUATIONS_A_FIT)
+        self.steps = nelder_mead.search(start, budget=points)
+        self.box = [(low * truth[name], high * truth[name]) for name, (low, high) in LIMITS.items()]
         self.known = {}
         self.batch = []
 
     def wanted(self):
-        """The next points to evaluate: none while some are out, and None at the end."""
-        while all(point in self.known for point in self.batch):
+        """The next point to evaluate, or None at the end."""
+        while not (fresh := [point for point in self.batch if point not in self.known]):
             try:
                 asked = self.steps.send([self.known[point] for point in self.batch] or None)
             except StopIteration:
                 return None
             self.batch = [tuple(map(math.exp, point)) for point in asked]
             for point in self.batch:
-                if not all(low <= x <= high for x, (low, high) in zip(point, LIMITS.values())):
+                if not all(low <= x <= high for x, (low, high) in zip(point, self.box)):
                     self.known[point] = math.inf
-            if fresh := [point for point in self.batch if point not in self.known]:
-                return fresh
-        return []
+        return fresh[0]
 
 
 class Analyst:
     """Runs `batch` searches side by side in one fit, so that many evaluations are in flight."""
 
-    def __init__(self, dataset, batch, seed, drain):
-        self.client, self.dataset, self.batch, self.drain = dataset.cluster.client(), dataset, batch, drain
+    def __init__(self, dataset, seed, options):
+        self.client, self.dataset = dataset.cluster.client(), dataset
+        self.batch, self.points, self.drain = options.batch, options.points, options.drain
         self.rng = random.Random(seed)
         self.outcomes, self.fit_seconds = [], []
 
@@ -107,14 +107,14 @@ class Analyst:
         fit = self.client.open_fit(self.dataset.id)
         flying = collections.deque()
 
-        def submit(search, points):
-            for point in points:
+        def submit(search, point):
+            if point:
                 submitted = time.monotonic()
                 seq = self.client.submit(fit, dict(zip(LIMITS, point)))
                 flying.append((search, point, seq, submitted))
 
         for _ in range(self.batch):
-            search = Search(self.dataset.case, self.rng)
+            search = Search(self.dataset.data.parameters, self.points, self.rng)
             submit(search, search.wanted())
         while flying:
             search, point, seq, submitted = flying.popleft()
@@ -125,10 +125,10 @@ class Analyst:
             if stop.is_set():
                 continue
             if evaluation["state"] == "failed" and evaluation["error"]["retryable"]:
-                submit(search, [point])
+                submit(search, point)
                 continue
             search.known[point] = -evaluation["loglik"] if is_saved(evaluation) else math.inf
-            submit(search, search.wanted() or [])
+            submit(search, search.wanted())
 
 
 def is_saved(evaluation):
@@ -141,13 +141,14 @@ class Window:
     closed: float
     before: dict
     after: dict
+    parcels: int | None
 
     @property
     def seconds(self):
         return self.closed - self.opened
 
-    def holds(self, outcome):
-        return self.opened <= outcome.ended <= self.closed
+    def counts(self, outcome):
+        return self.opened <= outcome.ended <= self.closed and is_saved(outcome.evaluation)
 
     def idle_fraction(self):
         """Of the nodes that lived through the whole window."""
@@ -160,19 +161,23 @@ def run_load(cluster, analysts, options):
         working = [pool.submit(analyst.work, stop) for analyst in analysts]
         try:
             time.sleep(options.warmup)
-            before, opened = cluster.workers(), time.monotonic()
+            posted, before, opened = cluster.parcels(), cluster.workers(), time.monotonic()
             if options.kill_at is not None:
                 time.sleep(options.kill_at)
                 victim = random.Random(options.seed).choice(cluster.urls)
                 print(f"killing {victim}", file=sys.stderr)
                 cluster.kill(victim)
-            time.sleep(max(0, opened + options.seconds - time.monotonic()))
+            if options.seconds is not None:
+                time.sleep(max(0, opened + options.seconds - time.monotonic()))
+            while options.seconds is None and not all(it.fit_seconds or future.done() for it, future in zip(analysts, working)):
+                time.sleep(0.05)
             after, closed = cluster.workers(), time.monotonic()
+            parcels = [count - posted[url] for url, count in cluster.parcels().items() if url in posted]
         finally:
             stop.set()
         for future in working:
             future.result()
-    return Window(opened, closed, before, after)
+    return Window(opened, closed, before, after, sum(parcels) if parcels else None)
 
 
 def compare_with_double(saved, options):
@@ -194,94 +199,106 @@ def compare_with_double(saved, options):
     return gaps
 
 
-def summarize(analysts, datasets, window):
+def compare_with_other_run(answers, path):
+    """Fills in the `gap` of each answer whose point the run in this file of figures has too."""
+
+    def point(answer):
+        return json.dumps([answer["data"], answer["parameters"]], sort_keys=True)
+
+    others = {point(answer): answer for answer in json.loads(path.read_text())["answers"]}
+    for answer in answers:
+        if other := others.get(point(answer)):
+            answer["gap"] = harness.gap(answer, other, one_is_turned=False)
+
+
+def summarize(analysts, window):
     # Evaluations still out when the window closes count as waits, so a stall cannot hide.
     waited = [o for analyst in analysts for o in analyst.outcomes if o.ended >= window.opened]
-    waits = [o.ended - o.submitted for o in waited]
-    counted = [o for o in waited if window.holds(o) and is_saved(o.evaluation)]
-    if not counted:
+    if not (counted := [o for o in waited if window.counts(o)]):
         sys.exit("no evaluation was saved within the window; raise --seconds")
     reports = [o.evaluation["report"] for o in counted]
-    hours = window.seconds / 3600
-    each = [sum(window.holds(o) and is_saved(o.evaluation) for o in a.outcomes) for a in analysts]
-    moved = collections.Counter()
-    for report in reports:
-        moved.update(report["bytes_moved"])
-    failed = [harness.ending(o.evaluation) for o in waited if not is_saved(o.evaluation)]
-    return {
+    cases = dict.fromkeys(o.dataset.case for o in counted)
+    return summarize_some(waited, window) | {
         "seconds": window.seconds,
         "nodes": len(window.before),
-        "evaluations": len(counted),
-        "evaluations_per_hour": len(counted) / hours,
-        "weighted_per_hour": sum((o.dataset.sites / WEIGHT_SITES) ** 2 for o in counted) / hours,
-        "median_seconds": statistics.median(waits),
-        "slowest_seconds": max(waits),
-        "per_analyst": each,
-        "slowest_fit_seconds": EVALUATIONS_A_FIT * window.seconds / min(each) if min(each) else None,
+        "cases": {case: summarize_some([o for o in waited if o.dataset.case == case], window) for case in cases},
+        "per_analyst": [sum(map(window.counts, analyst.outcomes)) for analyst in analysts],
         "finished_fit_seconds": sorted(s for analyst in analysts for s in analyst.fit_seconds),
-        "datasets": [summarize_dataset(dataset, counted) for dataset in datasets],
-        "refusals": dict(collections.Counter(failed)),
-        "requests_resent": sum(len(analyst.client.resends) for analyst in analysts),
+        "parcels": window.parcels and window.parcels / len(counted),
+        "refusals": dict(collections.Counter(harness.ending(o.evaluation) for o in waited if not is_saved(o.evaluation))),
         "resent": [resend for analyst in analysts for resend in analyst.client.resends],
         "second_attempt_share": statistics.fmean(report["attempts"] > 1 for report in reports),
         "retries": harness.retries(o.evaluation for o in waited),
-        "survived_a_loss": sum(
-            o.evaluation["report"]["nodes_lost"] > 0 for o in waited if is_saved(o.evaluation)
-        ),
-        "bytes_moved": dict(moved),
+        "survived_a_loss": sum(o.evaluation["report"]["nodes_lost"] > 0 for o in waited if is_saved(o.evaluation)),
         "idle_fraction": window.idle_fraction(),
         "peak_rss_bytes": max(report["peak_rss_bytes"] for report in reports),
         "peak_receive_bytes": max(report["peak_receive_bytes"] for report in reports),
+        "waits": [(o.dataset.case, o.ended - window.opened, o.ended - o.submitted) for o in waited],
     }
 
 
-def summarize_dataset(dataset, counted):
-    own = [o for o in counted if o.dataset.data == dataset]
+def summarize_some(waited, window):
+    """The waits, and the means over those evaluations that count."""
+    waits, counted = sorted(o.ended - o.submitted for o in waited), [o for o in waited if window.counts(o)]
+    threads = statistics.fmean(node["threads"] for node in window.before.values())
+
+    def mean(of):
+        return statistics.fmean(of(o.evaluation["report"], o.ended - o.submitted) for o in counted)
+
+    tasks, traffic = (mean(lambda report, _: report["core_seconds"][kind]) for kind in ("tasks", "traffic"))
+    held, waiting = (threads * mean(of) for of in (lambda it, _: it["nodes"] * it["seconds"], lambda it, wait: it["nodes"] * wait))
     return {
-        "case": dataset.case,
-        "sites": dataset.sites,
-        "evaluations": len(own),
-        "median_seconds": statistics.median([o.ended - o.submitted for o in own] or [0]),
-        "median_gang": statistics.median([o.evaluation["report"]["nodes"] for o in own] or [0]),
+        "evaluations": len(counted),
+        "evaluations_per_hour": 3600 * len(counted) / window.seconds,
+        "mean_seconds": statistics.fmean(waits),
+        "median_seconds": statistics.median(waits),
+        "p99_seconds": waits[math.ceil(0.99 * len(waits)) - 1],
+        "slowest_seconds": waits[-1],
+        "gap_seconds": mean(lambda report, wait: wait - report["seconds"]),
+        "median_gang": statistics.median(o.evaluation["report"]["nodes"] for o in counted),
+        "bytes_moved": {kind: mean(lambda report, _: report["bytes_moved"][kind]) for kind in ("f64", "f32", "f16", "other")},
+        "core_seconds": {"tasks": tasks, "traffic": traffic, "rest": held - tasks - traffic, "gap": waiting - held},
     }
 
 
 def show(f):
     print(f"seed {f['seed']}, {f['nodes']} nodes, {f['evaluations']} evaluations in {f['seconds']:.0f} s")
-    for d in f["datasets"]:
-        print(
-            f"  {d['case']:7}{d['sites']:7} sites: {d['evaluations']:5} evaluations,"
-            f" median {d['median_seconds']:.2f} s on {d['median_gang']:g} nodes"
-        )
-    gaps, fit = f["gaps_to_double"], f["slowest_fit_seconds"]
+    print(f"{'':7}{'':>8}{'wait, s':>21}{'':>14}{'core-seconds of the mean evaluation':>40}")
+    print(f"{'':7}{'an hour':>8}{'mean':>7}{'median':>7}{'p99':>7}{'nodes':>7}{'MB':>7}", *(f"{kind:>9}" for kind in f["core_seconds"]))
+    for case, it in [*f["cases"].items(), ("all", f)]:
+        waits = "".join(f"{it[f'{kind}_seconds']:7.2f}" for kind in ("mean", "median", "p99"))
+        moved, split = sum(it["bytes_moved"].values()) / 1e6, (f"{seconds:9.2f}" for seconds in it["core_seconds"].values())
+        print(f"{case:7}{it['evaluations_per_hour']:8.0f}{waits}{it['median_gang']:7g}{moved:7.0f}", *split)
+    gaps = f["gaps_to_double"]
     worst = f"worst gap {max(gaps):.1e}" if gaps else "none compared"
     rows = {
         "wrong answers": f"{len(f['wrong'])} ({len(gaps)} held against all double, {worst})",
-        "refusals": f"{f['refusals'] or 0}; {f['requests_resent']} requests sent again",
+        "refusals": f"{f['refusals'] or 0}; {len(f['resent'])} requests sent again",
         "second attempts": f"{f['second_attempt_share']:.1%}, for {f['retries'] or 'nothing'}; {f['survived_a_loss']} survived a loss",
-        "bytes moved": f"{sum(f['bytes_moved'].values()) / 1e9:.2f} GB",
-        "idle time": f"{f['idle_fraction']:.1%}",
+        "parcels": "not counted" if f["parcels"] is None else f"{f['parcels']:.0f} an evaluation",
+        "tasks": f"{f['core_seconds']['tasks'] / sum(f['core_seconds'].values()):.0%} of the gangs' core time; {f['idle_fraction']:.0%} of the cluster is idle",
+        "between points": f"{f['gap_seconds']:.3f} s of a wait are outside its run",
         "peak memory": f"{f['peak_rss_bytes'] / 1e6:.0f} MB on one node",
-        "submission to saved": f"median {f['median_seconds']:.2f} s, slowest {f['slowest_seconds']:.2f} s",
-        "slowest fit": f"{fit:.0f} s for {EVALUATIONS_A_FIT} evaluations at its pace" if fit else "starved",
-        "weighted by n^2": f"{f['weighted_per_hour']:.0f} of {WEIGHT_SITES} sites an hour",
         "throughput": f"{f['evaluations_per_hour']:.0f} evaluations/hour",
     }
     for name, text in rows.items():
-        print(f"{name:21}{text}")
+        print(f"{name:17}{text}")
 
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     referee.add_arguments(parser, opinions=0)
-    parser.add_argument("--sites", default="8000,16000,24000,40000", help="sizes of the datasets")
+    parser.add_argument("--sites", default="50000", help="the size of every dataset, or of each case in turn")
+    parser.add_argument("--cases", default=",".join(CASE_ORDER), help="of `datasets.py`")
+    parser.add_argument("--points", type=int, default=150, help="the most on one path")
     parser.add_argument("--analysts", type=int, default=12)
     parser.add_argument("--batch", type=int, default=1, help="searches side by side in each fit")
-    parser.add_argument("--seconds", type=float, default=60, help="length of the timed window")
-    parser.add_argument("--warmup", type=float, default=15, help="seconds of load before it")
+    parser.add_argument("--seconds", type=float, help="length of the timed window")
+    parser.add_argument("--warmup", type=float, default=0, help="seconds of load before it")
     parser.add_argument("--drain", type=float, default=math.inf, metavar="SECONDS", help="after it, cancel an evaluation that has taken so long")
-    parser.add_argument("--own-tokens", action="store_true")
-    parser.add_argument("--verify", type=int, default=3, help="answers to hold against all double")
+    parser.add_argument("--own-tokens", action=argparse.BooleanOptionalAction, default=True, help="and a mirror image of the dataset, so that analysts share only the nodes")
+    parser.add_argument("--against", type=Path, metavar="FILE", help="the --json of another program, with the same seed")
+    parser.add_argument("--verify", type=int, default=0, help="answers to hold against all double")
     parser.add_argument("--kill-at", type=float, metavar="SECONDS", help="kill a node in the window")
     options = parser.parse_args()
     if options.kill_at is not None and options.server and not options.kill_command:
@@ -294,9 +311,8 @@ def upload(cluster, data, options):
     chosen = [data[POPULARITY[index % len(POPULARITY)] % len(data)] for index in range(options.analysts)]
     uploads = [(each, chosen[:index].count(each) % 8 * options.own_tokens) for index, each in enumerate(chosen)]
     distinct = list(dict.fromkeys(uploads))
-    for each in data:
-        each.path(options)
     with ProcessPoolExecutor(harness.cores()) as pool:
+        list(pool.map(Data.path, set(chosen), [options] * len(data)))
         paths = dict(zip(distinct, pool.map(Data.mirrored, *zip(*distinct), [options] * len(distinct))))
 
     def send(key):
@@ -309,18 +325,20 @@ def upload(cluster, data, options):
 
 def main():
     options = parse_arguments()
-    sizes = map(int, options.sites.split(","))
-    data = [Data(CASE_ORDER[index % len(CASE_ORDER)], sites, options.seed + index // len(CASE_ORDER)) for index, sites in enumerate(sizes)]
+    sizes = itertools.cycle(map(int, options.sites.split(",")))
+    data = [Data(case, sites, options.seed) for case, sites in zip(options.cases.split(","), sizes)]
     with harness.cluster_from(options) as cluster:
         datasets = upload(cluster, data, options)
-        analysts = [Analyst(dataset, options.batch, f"{options.seed}/{index}", options.drain) for index, dataset in enumerate(datasets)]
+        analysts = [Analyst(dataset, f"{options.seed}/{index}", options) for index, dataset in enumerate(datasets)]
         window = run_load(cluster, analysts, options)
         saved = [o for analyst in analysts for o in analyst.outcomes if is_saved(o.evaluation)]
         gaps = compare_with_double(saved, options)
         wrong = [f for o in saved for f in harness.flaws(o.evaluation, o.parameters, o.dataset.sites)]
         wrong += [f"{gap:.1e} from all double" for gap in gaps if not gap <= harness.TOLERANCE]
         answers = [referee.answer(o.dataset.data, o.parameters, o.evaluation) for o in saved]
-        figures = summarize(analysts, data, window) | {"seed": options.seed, "gaps_to_double": gaps, "wrong": wrong, "answers": answers}
+        if options.against:
+            compare_with_other_run(answers, options.against)
+        figures = summarize(analysts, window) | {"seed": options.seed, "gaps_to_double": gaps, "wrong": wrong, "answers": answers}
         show(figures)
         return referee.conclude(cluster, figures, options)
 

@@ -11,13 +11,16 @@ import itertools
 import json
 import math
 import os
+import re
 import signal
 import subprocess
 import tempfile
 import threading
 import time
 import urllib.parse
+import urllib.request
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BINARY = os.environ.get("CHOLLA_BIN", str(Path(__file__).resolve().parent.parent / "target/release/cholla"))
@@ -173,6 +176,17 @@ class Cluster:
         """The processor time that the started nodes have used, the kernel's share included."""
         stats = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in self.pids.values())
         return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+
+    def parcels(self):
+        """How many each node has posted, by its URL. A node that is down, or that does not count them, is left out."""
+
+        def of(url):
+            request = urllib.request.Request(f"{url}/metrics", headers={"Authorization": f"Bearer {self.token}"})
+            with contextlib.suppress(OSError), urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=CONNECT_SECONDS) as reply:
+                return re.search(rb"^cholla_posted_parcels_total (\d+)", reply.read(), re.MULTILINE)
+
+        with ThreadPoolExecutor(32) as pool:
+            return {url: int(found[1]) for url, found in zip(self.urls, pool.map(of, self.urls)) if found}
 
     def workers(self):
         """Each live node's threads, busy seconds and peak memory, by its id."""

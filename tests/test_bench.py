@@ -75,3 +75,18 @@ def test_every_answer_of_the_twelve_analysts_gets_a_second_opinion(tmp_path):
     status, figures = run("institute.py", tmp_path, "--seed 1 --sites 500 1500 --nodes 2 --warmup 0 --seconds 2")
     assert status == 0 and figures["per_hour"] > 0
     assert None not in figures["gaps"]
+
+
+def test_whole_paths_are_held_against_another_run_and_against_exact_answers(tmp_path):
+    arguments, first = "--seed 1 --sites 600 --nodes 2 --analysts 5 --points 8", tmp_path / "first.json"
+    status, figures = run("analysts.py", tmp_path, arguments, "--datasets")
+    assert status == 0 and len(figures["cases"]) == 5 and min(figures["per_analyst"]) >= 8
+    assert figures["parcels"] is not None and figures["median_seconds"] <= figures["p99_seconds"]
+    exact = [sys.executable, BENCH / "exact_rings.py", first, "--datasets", tmp_path, "--count", "10000"]
+    first.write_text(json.dumps(figures))
+    assert subprocess.run(exact).returncode == 0
+    next(it for it in figures["answers"] if it["data"]["case"] == "rings")["loglik"] *= 1 + 3e-8
+    first.write_text(json.dumps(figures))
+    assert subprocess.run(exact).returncode == 1
+    status, figures = run("analysts.py", tmp_path, f"{arguments} --against {first}", "--datasets")
+    assert status == 1 and len(figures["wrong"]) == 1

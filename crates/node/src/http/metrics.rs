@@ -53,6 +53,7 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     let counters = [
         ("sent_bytes", "Bytes sent to other nodes", traffic.bytes_sent),
         ("received_bytes", "Bytes received from other nodes", traffic.bytes_received),
+        ("posted_parcels", "Messages of gangs handed over to be sent", traffic.parcels_posted),
         ("dropped_parcels", "Parcels given up unsent, to be asked for again", traffic.parcels_dropped),
         ("corrupt_frames", "Connections dropped for a bad checksum or length", traffic.corrupt_frames),
         ("strangers", "Connections that did not prove the cluster's secret", traffic.strangers),
