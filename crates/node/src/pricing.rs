@@ -262,8 +262,9 @@ mod tests {
 
     #[test]
     fn what_outgrows_the_survivors_waits_for_the_missing_member_however_little_that_adds() {
-        let (rows, machine) = (2_000_000, Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 });
+        let machine = Machine { threads: 1, flops: Machine::USUAL_FLOPS, network: 1e9 };
         for members in [11, 40, 300] {
+            let rows = 180_000 * members;
             let memories @ [present, all] = &[vec![8 << 30; members - 1], vec![8 << 30; members]];
             let fits = |it: &Attempt, memories| ledger::could_hold(memories, &demand_of(it, rows, machine));
             let after_shortage = |before: Attempt, (survivors, lost_a_node)| {
