@@ -18,5 +18,3 @@ Each comes from reading or from one sighting, by independent testing or review o
 | After refusing 99 million rows, a node worked for 14 s more | seen once |
 | A killed first start leaves a `ledger.part.*` behind | seen |
 | Stand-in threads pass the limit of one worker for each 384 MiB | reading |
-| If no leader answers just after a folder is sorted, its files get no new dates until a restart, and a later recovery may keep deleted ones | reading |
-| Without extended attributes, a `datasets/` that is moved by itself into an older folder has no bookmark to protect it | reading |

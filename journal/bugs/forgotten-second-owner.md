@@ -17,5 +17,5 @@ Independent testing broke this fix both ways.
 
 | How it showed | Cause | Fix | Case |
 |---|---|---|---|
-| A folder that had lost its attributes still lost the file, in 4 trials of 12 | A repair dated the copy before the sorting | A repair or a reading leaves an undated copy so | `a_copied_folder_loses_a_second_owners_forgotten_dataset` |
+| A folder that had lost its attributes still lost the file, in 4 trials of 12 | A repair dated the copy before the sorting | A repair or a reading leaves an undated copy so | its case went [with the dates](../decisions/erase-only-what-was-deleted.md) |
 | After a recovery, datasets from before a growth or a restore outlasted their deletion | They had another cluster's dates, or none | Once a folder is sorted, such files get the present date | `a_recovery_of_a_grown_or_restored_cluster_keeps_deleted_datasets` |

@@ -78,6 +78,33 @@ pub struct Node {
     pub bytes_received: u64,
     /// How many gangs it is in.
     pub runs: u64,
+    /// The files that it has set aside, if there are any. Only operators see them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_aside: Option<SetAside>,
+}
+
+/// Files that no dataset has, but that may belong to one that the cluster has forgotten. A node keeps each for 14 days.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SetAside {
+    /// Where they are, on the node's machine.
+    pub folder: String,
+    /// How many there are.
+    pub count: u64,
+    /// Their size in all.
+    pub bytes: u64,
+    /// The 20 that will be erased first.
+    pub files: Vec<FileAside>,
+}
+
+/// A file that is set aside.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FileAside {
+    /// Its BLAKE3 hash.
+    pub name: String,
+    /// Its size.
+    pub bytes: u64,
+    /// Until it is erased.
+    pub seconds_left: u64,
 }
 
 /// A node's part in the ledger. All nodes compute.

@@ -37,7 +37,7 @@ pub struct Lineage {
     /// The draws of the recoveries before the last, latest first. Unknown before format 20.
     #[serde(default, skip_serializing_if = "is_default")]
     draws_before: [Option<u32>; 4],
-    /// How much of the log that the first recovery kept was known to be committed. The rest may be a deposed leader's.
+    /// Set by recoveries of formats 20 and 21, and no longer read.
     #[serde(default, skip_serializing_if = "is_default")]
     first_committed: Option<u64>,
 }
@@ -76,11 +76,6 @@ impl Lineage {
     /// The same, with its first voters named at this index.
     pub fn beginning_at(self, first_index: u64) -> Self {
         Self { first_index, ..self }
-    }
-
-    /// For a log that is about to be recovered.
-    pub fn committed_up_to(self, index: u64) -> Self {
-        if self.recoveries == 0 { Self { first_committed: Some(index), ..self } } else { self }
     }
 
     /// The lineage after a forced recovery, which replaces this one.
@@ -164,33 +159,6 @@ impl Lineage {
             recoveries => format!("{recoveries} {}", self.draw),
         }
     }
-
-    /// The place of this lineage's entry with that `index`.
-    pub fn position(self, index: u64) -> Position {
-        let Self { cluster, recoveries, kept, draw, .. } = self;
-        Position { recoveries, kept: kept.map(|it| it.index), draw, index, cluster }
-    }
-
-    /// Whether the log up to a `position` is sure to be a part of this history.
-    pub fn includes(self, position: Position) -> bool {
-        match self.recoveries.checked_sub(position.recoveries) {
-            _ if position.cluster != self.cluster => false,
-            Some(0) => position == self.position(position.index),
-            // An earlier recovery may have been a rival of ours, and not every release has noted which were.
-            Some(_) => position.recoveries == 0 && Some(position.index) <= self.first_committed,
-            None => false,
-        }
-    }
-}
-
-/// A place in one history of the cluster. A later one is greater.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Position {
-    recoveries: u32,
-    kept: Option<u64>,
-    draw: u32,
-    index: u64,
-    cluster: ClusterId,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

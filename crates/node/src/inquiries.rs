@@ -31,6 +31,8 @@ pub struct Usage {
     pub peak_rss_bytes: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub set_aside: Option<api::SetAside>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,7 +119,8 @@ impl Node {
     pub(crate) fn own_usage(&self) -> Usage {
         let Counters { bytes_sent, bytes_received, .. } = self.traffic();
         let busy_seconds = self.executor.busy_seconds();
-        Usage { busy_seconds, peak_rss_bytes: host::peak_rss(), bytes_sent, bytes_received }
+        let set_aside = self.datasets.set_aside();
+        Usage { busy_seconds, peak_rss_bytes: host::peak_rss(), bytes_sent, bytes_received, set_aside }
     }
 
     pub(crate) fn traffic(&self) -> Counters {

@@ -1,6 +1,7 @@
 """A table that a log knows in some way, and that becomes a lasting dataset only after the end of that log."""
 
 import contextlib
+import itertools
 import os
 import time
 
@@ -9,6 +10,7 @@ from cluster import wait_until
 from samples import sites
 
 TABLE = sites(30, 2)
+SEEDS = itertools.count(5000)
 
 
 def make_known(nodes, known_as):
@@ -39,11 +41,11 @@ def make_lasting(nodes, known_as, path):
         nodes.upload(TABLE)
 
 
-def copies_in(nodes, folder):
+def copies_in(nodes, folder, table=TABLE):
     found = 0
-    for path in nodes.directory.glob(f"node-*/{folder}/*"):
+    for path in nodes.directory.glob(f"node-*/{folder}/" + "?" * 64):
         with contextlib.suppress(FileNotFoundError):
-            found += path.read_bytes() == TABLE
+            found += path.read_bytes() == table
     return found
 
 
@@ -56,7 +58,29 @@ def copies_left(nodes, path):
     return copies_in(nodes, "datasets.superseded")
 
 
-def copies_left_by_a_recovery(known_as, is_made_lasting=True, keeps_dates=True):
+def let_days_pass(nodes, days):
+    """Ages all that is set aside, and returns once every node has since swept its folder."""
+
+    def sweep():
+        table = sites(5, next(SEEDS))
+        dataset = nodes.upload(table)
+        wait_until(lambda: copies_in(nodes, "datasets", table) == len(nodes.status()["nodes"]), "a copy on each node")
+        nodes.request("DELETE", f"/v1/datasets/{dataset}")
+        wait_until(lambda: not copies_in(nodes, "datasets*", table), "a new table to be erased at once")
+
+    # A sweep has ended once the next has erased something.
+    sweep(), sweep()
+    for path in nodes.directory.glob("node-*/datasets.superseded/*"):
+        os.utime(path, (path.stat().st_mtime - days * 24 * 3600,) * 2)
+    sweep(), sweep()
+
+
+def copies_after(nodes, days, table=TABLE):
+    let_days_pass(nodes, days)
+    return copies_in(nodes, "datasets*", table)
+
+
+def copies_left_by_a_recovery(known_as, is_made_lasting=True, days_later=0):
     """Recovers three nodes from one that has missed the lasting dataset."""
     with Nodes(3, seeds=3) as nodes:
         nodes.found()
@@ -70,12 +94,10 @@ def copies_left_by_a_recovery(known_as, is_made_lasting=True, keeps_dates=True):
         nodes.wipe(0)
         # Node 1 stands for a holder that had no vote.
         (nodes.data(1) / "ledger.redb").write_bytes(b"")
-        if not keeps_dates:
-            for file in nodes.data(1).glob("datasets/" + "?" * 64):
-                os.removexattr(file, "user.cholla.saved")
         assert nodes.recover(2, 0).returncode == 0
         nodes.restart(2, 0, 1)
-        return copies_left(nodes, path)
+        left = copies_left(nodes, path)
+        return copies_after(nodes, days_later) if days_later else left
 
 
 def copies_left_by_an_older_ledger(nodes, known_as, put_back="ledger.redb"):

@@ -1,10 +1,11 @@
 """A recovery from an old log forgets a dataset. Its file has survived, and must be set aside and not erased.
 
-A dataset that is deleted afterwards is still erased.
+A dataset that is deleted afterwards is still erased, at the latest 14 days after the recovery.
 """
 
 import shutil
 
+from _forgotten_table import copies_after
 from _storage_nodes import Nodes
 from cluster import wait_until
 from samples import sites
@@ -36,7 +37,8 @@ with Nodes(3, seeds=3) as nodes:
     nodes.restart(2, 1)
     nodes.request("DELETE", f"/v1/datasets/{older}", node=2)
     wait_until(lambda: not any(places(sites(30, seed), "datasets") for seed in (1, 2)), "the sweep")
-    assert not places(sites(30, 1), "datasets.superseded")
     kept = places(sites(30, 2), "datasets.superseded")
+    nodes.urls[0] = nodes.urls[2]
+    assert not copies_after(nodes, 14, sites(30, 1))
 
 verdict(not kept, f"the forgotten dataset's file is set aside on {kept}")

@@ -1,7 +1,10 @@
-"""A node that was down during a deletion erases its copy when it returns, also after a recovery (P51)."""
+"""A node was down during a deletion, which the ledger has since forgotten. It erases its copy 14 days after it returns, also
+after a recovery (P51).
+"""
 
 import time
 
+from _forgotten_table import let_days_pass
 from _storage_nodes import Nodes, patiently
 from cluster import wait_until
 from samples import sites
@@ -25,6 +28,7 @@ def left(is_recovered):
         nodes.restart(0, 1)
         nodes.restart(2)
         wait_until(lambda: not copy.exists(), "the sweep")
+        let_days_pass(nodes, 14)
         return [path.parent.name for path in nodes.data(2).rglob(copy.name)]
 
 

@@ -97,6 +97,9 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
             text += "\nAn upgrade is under way: only the nodes of the build with the most threads take work.";
         }
         text += &format!("\n\n{}", node_table(status));
+        if let Some(files) = super::aside::describe(&status.nodes) {
+            text += &format!("\n\n{files}");
+        }
         if !status.fits.is_empty() {
             text += &format!("\n\n{}", fit_table(&status.fits));
         }

@@ -99,7 +99,7 @@ async fn download(client: &mut Client, draft: &Path, hold: u64) -> Result<Invent
         let file = Verified::open(&arriving, *hash).map_err(|error| {
             Error::new(Code::Unavailable, format!("dataset {id} arrived damaged ({error}); try again"))
         })?;
-        let saved = fs::remove_file(&arriving).and_then(|()| disk.save(&file, None));
+        let saved = fs::remove_file(&arriving).and_then(|()| disk.save(&file));
         saved.map_err(cannot(format!("write dataset {id}")))?;
     }
     Ok(inventory)
@@ -145,7 +145,7 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
                 .read(hash)
                 .ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
             added.extend(Some(*hash).filter(|hash| !to.has(hash)));
-            to.save(&file, None)?;
+            to.save(&file)?;
         }
         ledger::restore_backup(draft, id, &cluster.voters).map(|()| inventory)
     });

@@ -10,20 +10,6 @@ fn recovered(lineage: Lineage, kept: u64) -> Lineage {
 }
 
 #[test]
-fn a_history_includes_only_what_was_committed_and_kept() {
-    let first = Lineage::new(ClusterId(1));
-    let (second, rival) = (recovered(first.committed_up_to(10), 12), recovered(first, 7));
-    let third = recovered(second, 20);
-    assert!([first.position(10), third.position(99)].iter().all(|&it| third.includes(it)));
-    assert!(
-        [first.position(11), second.position(21), rival.position(9), recovered(first, 12).position(15)]
-            .iter()
-            .all(|&it| !third.includes(it))
-    );
-    assert!(!second.includes(rival.position(9)) && !second.includes(third.position(21)));
-}
-
-#[test]
 fn no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked() {
     let mut all = vec![Lineage::new(ClusterId(1))];
     (1..9).for_each(|count| all.push(recovered(all[count - 1], 10 * count as u64)));
@@ -37,13 +23,13 @@ fn no_number_of_recoveries_hides_an_entry_that_one_of_them_lacked() {
 }
 
 /// A survivor's log: its lineage, its last index, and its results, each named by the lineage and index that logged it.
-type Log = (Lineage, u64, Vec<Position>);
+type Log = (Lineage, u64, Vec<(Lineage, u64)>);
 
 /// The logs of a history in which up to two more results were saved.
-fn grown(lineage: Lineage, results: &[Position]) -> [Log; 3] {
+fn grown(lineage: Lineage, results: &[(Lineage, u64)]) -> [Log; 3] {
     let first = lineage.first_index;
     [0, 1, 2].map(|more| {
-        let own = (first + 1..=first + more).map(|index| lineage.position(index));
+        let own = (first + 1..=first + more).map(|index| (lineage, index));
         (lineage, first + more, results.iter().copied().chain(own).collect())
     })
 }

@@ -6,7 +6,6 @@ use std::ops::RangeBounds;
 
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
 
-use super::bookmark::Bookmark;
 use super::store::{Store, Write};
 use crate::raft::{Entry, LogId, Types, Vote};
 use crate::wire::encode;
@@ -72,15 +71,8 @@ impl RaftLogStorage<Types> for Store {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let entries = Vec::from_iter(entries);
-        let bookmark = Bookmark::after(&entries, self);
-        let done = |result: io::Result<()>| {
-            if let Some(Err(error)) = bookmark.filter(|_| result.is_ok()).map(Bookmark::place) {
-                tracing::warn!(%error, "cannot note beside the datasets how far the ledger has come");
-            }
-            flushed.io_completed(result);
-        };
-        self.submit(vec![Write::Append(entries)], Box::new(done)).await
+        let done = |result| flushed.io_completed(result);
+        self.submit(vec![Write::Append(Vec::from_iter(entries))], Box::new(done)).await
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

@@ -3,7 +3,6 @@
 
 pub mod archive;
 pub mod aside;
-pub mod bookmark;
 mod checked;
 pub mod draft;
 pub mod folder;

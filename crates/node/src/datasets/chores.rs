@@ -89,11 +89,11 @@ impl Datasets {
             let stop = CancellationToken::new();
             let _stop_when_dropped = stop.clone().drop_guard();
             let (cache, files, name) = (self.cache.clone(), self.files.clone(), owner.clone());
-            let (rows, chore, date) = (rows.clone(), chore.clone(), self.ledger.last_position());
+            let (rows, chore) = (rows.clone(), chore.clone());
             let work = move || {
                 let sample = || geometry::Dataset::sample(rows.clone(), thinning as u64);
                 let dataset = match thinning {
-                    1 => parse(&cache, &files, &rows, date)?,
+                    1 => parse(&cache, &files, &rows)?,
                     _ => sample().map_err(|error| rows.blame(api::invalid(error)))?,
                 };
                 let outcome = chore(&dataset, &stop).map_err(|error| rows.blame(error));

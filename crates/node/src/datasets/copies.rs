@@ -16,7 +16,6 @@ use tokio_util::task::AbortOnDropHandle;
 use transport::{Endpoint, spawn_vital};
 
 use super::content::Draft;
-use super::dates;
 use super::files::{CHUNK_TIMEOUT, Files, Named};
 use super::spread::Sources;
 use super::typed::TypedForms;
@@ -100,14 +99,13 @@ pub fn serve(endpoint: &Endpoint, files: Arc<Files>, forms: Arc<TypedForms>, led
         let (files, forms, ledger) = (files.clone(), forms.clone(), ledger.clone());
         async move {
             let sources = Sources { others: vec![from], ..Sources::default() };
-            let (file, date) = tokio::join!(files.obtain(hash, size, &sources), dates::now(&ledger));
-            let Some(file) = file else {
+            let Some(file) = files.obtain(hash, size, &sources).await else {
                 files.doubt(hash);
                 return Err(NOT_FETCHED.into());
             };
             typed.into_iter().for_each(|typed| forms.copy(hash, typed, from));
             forms.grown.notify_one();
-            files.save(file, date).await.map(|()| ledger.disk()).map_err(|error| error.to_string())
+            files.save(file).await.map(|()| ledger.disk()).map_err(|error| error.to_string())
         }
     });
 }
@@ -145,7 +143,7 @@ impl Pushed {
         }
         let whole = Some(blocking(move || draft.finish()).await).filter(|whole| whole.hash == file.hash);
         let whole = self.files.adopt(whole.ok_or(NOT_FETCHED)?).await;
-        let saved = self.files.save(whole, dates::now(&self.ledger).await).await;
+        let saved = self.files.save(whole).await;
         saved.map(|()| Some(self.ledger.disk())).map_err(|error| error.to_string())
     }
 }

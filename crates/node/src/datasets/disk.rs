@@ -8,13 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledger::{Digest, Position};
+use ledger::Digest;
 use parking_lot::Mutex;
 
 use super::ailments::Ailments;
 use super::backing::UNFINISHED;
 use super::content::{Draft, Verified};
-use super::dates;
 use super::names::Names;
 use super::room::check_room;
 use crate::memory::Account;
@@ -27,7 +26,7 @@ const PAGE: usize = 4096;
 pub struct Disk {
     pub(super) ailments: Ailments,
     folder: PathBuf,
-    /// The files whose saving has begun since the last inventory. Held while erasing.
+    /// The files whose saving has begun since the last sweep did. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
     names: Arc<Names>,
     progress: Arc<AtomicU64>,
@@ -77,6 +76,11 @@ impl Disk {
         &self.folder
     }
 
+    /// Where files are [set aside](super::aside).
+    pub(super) fn aside_folder(&self) -> PathBuf {
+        self.folder.with_extension("superseded")
+    }
+
     /// A count that grows while copies are being checked or fetched for this disk.
     pub fn progress(&self) -> u64 {
         self.progress.load(Relaxed)
@@ -120,9 +124,10 @@ impl Disk {
         Draft::new(self.folder.clone(), None).watched_by(&self.ailments)
     }
 
-    /// Whether there is a file with this name, sound or not.
+    /// Whether there is a file with this name, sound or not. It may be set aside.
     pub fn has(&self, hash: &Digest) -> bool {
-        self.ailments.unless_hung(|| fs::metadata(self.path(hash))).is_ok()
+        let look = || fs::metadata(self.path(hash)).or_else(|_| fs::metadata(self.path_aside(hash)));
+        self.ailments.unless_hung(look).is_ok()
     }
 
     pub fn check_room_for(&self, size: u64) -> io::Result<()> {
@@ -152,43 +157,46 @@ impl Disk {
         })
     }
 
-    /// Succeeds if the file is here, is sound, and would survive a loss of power.
+    /// Succeeds if the file is here, is sound, and would survive a loss of power. One that is set aside is brought back.
     pub fn confirm(&self, hash: &Digest) -> io::Result<()> {
-        self.sync(&self.sound_copy(hash)?)
-    }
-
-    /// The same, for a copy that is to count from this `date` on.
-    pub fn renew(&self, hash: &Digest, date: Option<Position>) -> io::Result<()> {
-        let file = self.sound_copy(hash)?;
-        dates::advance(&file, date)?;
-        self.sync(&file)
-    }
-
-    pub fn date_of(&self, hash: &Digest) -> Option<Position> {
-        dates::read(&File::open(self.path(hash)).ok()?)
-    }
-
-    fn sound_copy(&self, hash: &Digest) -> io::Result<File> {
         self.saves.lock().insert(*hash);
-        let mut inspection = self.inspect(hash)?;
+        let mut inspection = self.inspect(hash).or_else(|error| {
+            let aside = self.path_aside(hash);
+            if error.kind() != io::ErrorKind::NotFound || !aside.exists() {
+                return Err(error);
+            }
+            self.link_or_copy(&aside, hash)?;
+            tracing::info!(path = %aside.display(), "brought back a file that was set aside");
+            self.inspect(hash)
+        })?;
         while inspection.advance(STEP_BYTES)? {
             self.note_progress();
         }
-        Ok(inspection.file)
+        self.sync(&inspection.file)
+    }
+
+    /// Gives the file at a `path` a second name in this folder. That takes a copy if it is on another disk.
+    pub(super) fn link_or_copy(&self, path: &Path, hash: &Digest) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        fs::hard_link(path, self.path(hash)).or_else(|_| match self.read(hash) {
+            Some(_) => Ok(()),
+            None => self.write(&Verified::open(path, *hash)?),
+        })
     }
 
     /// A file may have been copied here, or renamed a moment ago, and not be synced yet.
-    fn sync(&self, file: &File) -> io::Result<()> {
+    pub(super) fn sync(&self, file: &File) -> io::Result<()> {
         file.sync_all()?;
         self.names.sync(&self.folder)
     }
 
     /// Returns once the file would survive a loss of power. A damaged copy stays until a sound one is whole on
     /// the disk and takes its name.
-    pub fn save(&self, file: &Verified, date: Option<Position>) -> io::Result<()> {
-        if self.renew(&file.hash, date).is_ok() {
-            return Ok(());
-        }
+    pub fn save(&self, file: &Verified) -> io::Result<()> {
+        self.confirm(&file.hash).or_else(|_| self.write(file))
+    }
+
+    fn write(&self, file: &Verified) -> io::Result<()> {
         fs::create_dir_all(&self.folder)?;
         let path = self.path(&file.hash);
         let draft = path.with_extension(format!("{:x}.{UNFINISHED}", rand::random::<u64>()));
@@ -203,7 +211,7 @@ impl Disk {
             Ok(linked) => file.check().map(|()| linked),
             Err(_) => copy(),
         };
-        let synced = made.and_then(|out| dates::advance(&out, date).and_then(|()| out.sync_all()));
+        let synced = made.and_then(|out| out.sync_all());
         let written = synced.and_then(|()| fs::rename(&draft, &path));
         // Renaming leaves both names if another save has just linked the same file.
         drop(fs::remove_file(&draft));
@@ -211,24 +219,31 @@ impl Disk {
         self.names.sync(&self.folder)
     }
 
-    /// The files that are here. Only one sweep may be under way.
-    pub fn inventory(&self) -> Vec<Digest> {
-        self.saves.lock().clear();
-        let names = fs::read_dir(&self.folder).into_iter().flatten().flatten().map(|entry| entry.file_name());
-        let hashes = names.filter_map(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).ok());
-        hashes.map(Digest::from).collect()
+    /// The files that are here.
+    pub(super) fn list(&self) -> io::Result<Vec<Digest>> {
+        let entries = match fs::read_dir(&self.folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?.collect::<io::Result<Vec<_>>>()?,
+        };
+        let hash = |entry: &fs::DirEntry| blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()).ok();
+        Ok(entries.iter().filter_map(hash).map(Digest::from).collect())
     }
 
-    /// Spares a file whose saving has begun since the inventory, and then returns false. That may be for a new upload
+    /// Returns the files whose saving has begun since the last sweep did. Only one sweep may be under way.
+    pub(super) fn begin_sweep(&self) -> HashSet<Digest> {
+        std::mem::take(&mut self.saves.lock())
+    }
+
+    /// Spares a file whose saving has begun during this sweep, and then returns false. That may be for a new upload
     /// of a file that was condemned a moment ago.
     pub fn erase(&self, condemned: &[Digest]) -> bool {
         let saves = self.saves.lock();
         for path in condemned.iter().filter(|&hash| !saves.contains(hash)).map(|hash| self.path(hash)) {
             match fs::remove_file(&path) {
-                Ok(()) => tracing::info!(path = %path.display(), "erased a deleted dataset"),
+                Ok(()) => tracing::info!(path = %path.display(), "removed a file that no dataset has"),
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 Err(error) => {
-                    tracing::warn!(path = %path.display(), %error, "cannot erase a deleted dataset")
+                    tracing::warn!(path = %path.display(), %error, "cannot remove a file that no dataset has")
                 }
             }
         }
@@ -237,6 +252,10 @@ impl Disk {
 
     pub(super) fn path(&self, hash: &Digest) -> PathBuf {
         self.folder.join(blake3::Hash::from(*hash).to_hex().as_str())
+    }
+
+    fn path_aside(&self, hash: &Digest) -> PathBuf {
+        self.aside_folder().join(blake3::Hash::from(*hash).to_hex().as_str())
     }
 }
 
@@ -262,11 +281,12 @@ mod tests {
     fn a_file_that_was_saved_during_a_sweep_is_spared() {
         let folder = tempfile::tempdir().unwrap();
         let (disk, file) = (Disk::open(folder.path().join("datasets")), Verified::of(b"file"));
-        disk.save(&file, None).unwrap();
-        let inventory = disk.inventory();
-        disk.save(&file, None).unwrap();
-        assert!(!disk.erase(&inventory) && disk.read(&file.hash).is_some());
-        assert!(disk.erase(&disk.inventory()) && disk.read(&file.hash).is_none());
+        disk.save(&file).unwrap();
+        disk.begin_sweep();
+        disk.save(&file).unwrap();
+        assert!(!disk.erase(&[file.hash]) && disk.read(&file.hash).is_some());
+        disk.begin_sweep();
+        assert!(disk.erase(&disk.list().unwrap()) && disk.read(&file.hash).is_none());
     }
 
     #[test]
@@ -275,10 +295,10 @@ mod tests {
         let disk = Disk::open(folder.path().join("datasets"));
         let bytes = b"x,y,value\n0,0,1\n";
         let file @ Verified { hash, .. } = &Verified::of(bytes);
-        disk.save(file, None).unwrap();
+        disk.save(file).unwrap();
         fs::write(disk.path(hash), b"x,y,value\n0,0,7\n").unwrap();
         assert!(disk.read(hash).is_none());
-        disk.save(file, None).unwrap();
+        disk.save(file).unwrap();
         assert_eq!(disk.read(hash).unwrap().content.chunk(0, CHUNK).unwrap(), bytes);
         assert_eq!(disk.chunk(hash, 10, CHUNK).unwrap(), &bytes[10..]);
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ledger::{Digest, Ledger, Position};
+use ledger::Digest;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -225,23 +225,12 @@ impl Files {
         Some(File { verified, _served: slot })
     }
 
-    /// Returns once the file is synced to this node's disk, with its [`date`](super::dates).
-    pub async fn save(&self, file: File, date: Option<Position>) -> io::Result<()> {
-        self.save_by(move |disk| disk.save(&file.verified, date)).await
-    }
-
-    /// The same for a file that has only been read. A copy that is there keeps its date, or its lack of one.
-    pub async fn save_spare(&self, file: File, date: Option<Position>) -> io::Result<()> {
-        let hash = file.verified.hash;
-        let date_on = move |disk: &Disk| if disk.has(&hash) { disk.date_of(&hash) } else { date };
-        self.save_by(move |disk| disk.save(&file.verified, date_on(disk))).await
-    }
-
-    async fn save_by(&self, write: impl FnOnce(&Disk) -> io::Result<()> + Send + 'static) -> io::Result<()> {
+    /// Returns once the file is synced to this node's disk.
+    pub async fn save(&self, file: File) -> io::Result<()> {
         let bell = self.saved.clone();
         // Rung by the thread that saves, because the caller gives up if the file is condemned meanwhile.
         let save = move |disk: &Disk| {
-            let saved = write(disk);
+            let saved = disk.save(&file.verified);
             bell.notify_one();
             saved
         };
@@ -282,20 +271,6 @@ impl Files {
     pub async fn confirm(&self, hash: Digest) -> io::Result<()> {
         let turn = self.turn_to_sync().await;
         blocking(move || turn.disk().confirm(&hash)).await
-    }
-
-    /// The same, for a copy that is to count from now on. Only a [date](super::dates) of this history is advanced, since the
-    /// folder may not have been [sorted](super::superseded) yet. A disk that takes no writes keeps the old one.
-    pub async fn renew(&self, hash: Digest, ledger: &Ledger) -> io::Result<()> {
-        let (history, now) = (ledger.lineage(), ledger.last_position());
-        let turn = self.turn_to_sync().await;
-        let renew = move |disk: &Disk| match history.zip(disk.date_of(&hash)) {
-            Some((history, date)) if history.includes(date) => {
-                disk.renew(&hash, now).or_else(|_| disk.confirm(&hash))
-            }
-            _ => disk.confirm(&hash),
-        };
-        blocking(move || renew(turn.disk())).await
     }
 
     async fn turn_to_sync(&self) -> Turn {
@@ -458,11 +433,11 @@ mod tests {
         let hash = file.hash;
         let (_empty, empty) = node(&folder, "empty").await;
         let (damaged_files, damaged) = node(&folder, "damaged").await;
-        damaged_files.disk.save(&file, None).unwrap();
+        damaged_files.disk.save(&file).unwrap();
         let path = folder.path().join("damaged").join(blake3::Hash::from(hash).to_hex().as_str());
         std::fs::write(path, vec![0; bytes.len()]).unwrap();
         let (sound_files, sound) = node(&folder, "sound").await;
-        sound_files.disk.save(&Verified::of(&bytes), None).unwrap();
+        sound_files.disk.save(&Verified::of(&bytes)).unwrap();
 
         let (files, _) = node(&folder, "asker").await;
         let mut sources = Sources { others: vec![empty, damaged], ..Sources::default() };

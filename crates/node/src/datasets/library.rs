@@ -20,12 +20,12 @@ use super::cache::{Cache, Lease, Origin};
 use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files, Named};
+use super::history::HistoryNote;
 use super::parts::{Download, Parts};
 use super::repairs::Repairs;
 use super::rows::Rows;
 use super::spread::Sources;
 use super::stored::{Stored, Uses};
-use super::superseded::Sorting;
 use super::typed::TypedForms;
 use super::view::View;
 use crate::blocking;
@@ -62,8 +62,8 @@ pub struct Datasets {
     /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
     pub(super) transfers: Shares,
     pub(super) account: Arc<Account>,
-    /// Until the sweeps take it over.
-    pub(super) sorting: Mutex<Sorting>,
+    pub(super) history_note: HistoryNote,
+    pub(super) set_aside: Mutex<Option<api::SetAside>>,
 }
 
 impl Datasets {
@@ -76,7 +76,7 @@ impl Datasets {
     ) -> Self {
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let disk = Disk::open(folder).leaving_room();
-        let sorting = Mutex::new(Sorting::at_start(&ledger, &disk));
+        let history_note = HistoryNote::at_start(&ledger, &disk);
         let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
@@ -96,7 +96,8 @@ impl Datasets {
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
             repairs,
-            sorting,
+            history_note,
+            set_aside: Mutex::default(),
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,
@@ -192,11 +193,10 @@ impl Datasets {
             return Ok(lease);
         }
         let (cache, files, name) = (self.cache.clone(), self.files.clone(), allotment.owner.to_owned());
-        let date = self.ledger.last_position();
         let load = move || match cache.lease(&hash, &view) {
             Some(lease) => Ok(lease),
             None => {
-                let dataset = parse(&cache, &files, &rows, date)?;
+                let dataset = parse(&cache, &files, &rows)?;
                 Ok(cache.insert(&name, Origin::Parsed(rows), Some(view), Problem::new(dataset)))
             }
         };
@@ -224,12 +224,11 @@ impl Datasets {
     }
 }
 
-/// Copies the dataset from the cache, or else reads it and keeps its files with this `date`. It blocks.
+/// Copies the dataset from the cache, or else reads it and keeps its files. It blocks.
 pub(super) fn parse(
     cache: &Cache,
     files: &Arc<Files>,
     rows: &Arc<Rows>,
-    date: Option<ledger::Position>,
 ) -> Result<geometry::Dataset, api::Error> {
     let copy = cache.find(&rows.hash).map(|problem| problem.dataset().clone());
     if let Some(dataset) = copy.filter(Intact::is_intact) {
@@ -238,7 +237,7 @@ pub(super) fn parse(
     let dataset = geometry::Dataset::read(rows.clone()).map_err(|error| rows.blame(api::invalid(error)))?;
     // These copies only spare a later fetch, so nothing waits for them.
     for (files, file) in rows.texts().map(|file| (files.clone(), file.clone())) {
-        tokio::spawn(async move { files.save_spare(file, date).await });
+        tokio::spawn(async move { files.save(file).await });
     }
     Ok(dataset)
 }

@@ -2,14 +2,15 @@
 
 mod ailments;
 mod allotment;
+mod aside;
 mod backing;
 mod cache;
 mod chores;
 mod content;
 mod copies;
-mod dates;
 mod disk;
 mod files;
+mod history;
 mod library;
 mod members;
 mod names;
@@ -22,7 +23,6 @@ mod rows;
 mod scrub;
 mod spread;
 mod stored;
-mod superseded;
 mod sweep;
 mod typed;
 mod upload;

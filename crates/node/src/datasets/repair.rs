@@ -86,15 +86,9 @@ impl Datasets {
     }
 
     async fn check_or_copy(&self, dataset: &Dataset, refused: &Notify) -> Result<(), api::Error> {
-        let (hash, me, date) = (dataset.hash, self.endpoint.me(), self.ledger.last_position());
-        let is_holder = dataset.sources.contains(&me);
-        let found = if is_holder {
-            self.files.confirm(hash).await
-        } else {
-            self.files.renew(hash, &self.ledger).await
-        };
-        let Err(error) = found else { return Ok(()) };
-        if is_holder && !dataset.unsound.contains(&me) {
+        let (hash, me) = (dataset.hash, self.endpoint.me());
+        let Err(error) = self.files.confirm(hash).await else { return Ok(()) };
+        if dataset.sources.contains(&me) && !dataset.unsound.contains(&me) {
             self.report_damage(hash, &error).await?;
         }
         let refuse = |error| {
@@ -109,7 +103,7 @@ impl Datasets {
             file = self.files.obtain(hash, dataset.size, &sources) => file,
             () = self.follow_arrival(&hash) => None,
         };
-        let saved = self.files.save(file.ok_or_else(|| self.files.why_not_fetched(shortages))?, date).await;
+        let saved = self.files.save(file.ok_or_else(|| self.files.why_not_fetched(shortages))?).await;
         saved.map_err(refuse)
     }
 
@@ -146,8 +140,7 @@ impl Datasets {
         {
             after = Some(last.hash);
             for file in &page {
-                if self.files.has(file.hash).await && self.files.renew(file.hash, &self.ledger).await.is_ok()
-                {
+                if self.files.has(file.hash).await && self.files.confirm(file.hash).await.is_ok() {
                     self.ledger.holds(file.hash, file.era).await?;
                 }
             }

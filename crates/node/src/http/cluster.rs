@@ -99,10 +99,13 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
     if bytes > super::pacing::FRAME {
         app.holding.reserve(4 * bytes.min(MOST_LISTED_BYTES) as u64).await?;
     }
-    let usage = match detail.usage {
+    let mut usage: Vec<_> = match detail.usage {
         Some(false) => status.members.iter().map(|_| Some(Usage::default())).collect(),
         _ => app.node.usage(&status.members).await,
     };
+    if require_operator(&caller).is_err() {
+        usage.iter_mut().flatten().for_each(|it| it.set_aside = None);
+    }
     let gangs = gangs(&status);
     let nodes: Vec<_> = status
         .members
@@ -203,7 +206,8 @@ fn show(
         false => NodeRole::Other,
     };
     let silent = usage.is_none();
-    let Usage { busy_seconds, peak_rss_bytes, bytes_sent, bytes_received } = usage.unwrap_or_default();
+    let Usage { busy_seconds, peak_rss_bytes, bytes_sent, bytes_received, set_aside } =
+        usage.unwrap_or_default();
     api::Node {
         id: name(member),
         address: address.to_string(),
@@ -220,5 +224,6 @@ fn show(
         bytes_sent,
         bytes_received,
         runs: gangs.get(&member.peer.id).copied().unwrap_or(0),
+        set_aside,
     }
 }

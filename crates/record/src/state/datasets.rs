@@ -128,7 +128,6 @@ impl State {
     pub(super) fn note_copies(&mut self, upload: &Upload, holders: BTreeSet<DiskId>) {
         let &Upload { hash, n, repeats, size, .. } = upload;
         self.expected_uploads.remove(&hash);
-        self.cut_off_uploads.remove(&hash);
         let file = self.file_entry(hash);
         (file.n, file.repeats, file.size) = (n, repeats, size);
         // A disk that came back old since it saved its copy was not yet a holder, so it had no recheck.

@@ -1,7 +1,7 @@
 //! Deleting datasets, and telling nodes which files they may erase.
 //!
-//! A file is *condemned* when its last dataset is deleted. Nodes ask which of their files are condemned or
-//! unknown, and erase those.
+//! A file is *condemned* when its last dataset is deleted. Nodes erase the files that are condemned, and set
+//! aside those that are unknown.
 //! The same bytes may be uploaded again at any moment, so an upload first lifts the sentence and notes the
 //! file's *era*, which every condemnation ends. Copies that were made in an earlier era may have been erased,
 //! and are not recorded. So it is always safe to condemn the file of an upload that seems to have failed.
@@ -113,16 +113,6 @@ impl State {
         {
             self.condemn(hash);
         }
-    }
-
-    /// For a recovery. Notes the files that would go without a deletion, though the lost part of the log may have made
-    /// lasting datasets of them.
-    pub fn cut_off_passing_files(&mut self) {
-        let datasets = self.lent.keys().chain(self.provisional.keys());
-        let mut passing = Vec::from_iter(datasets.flat_map(|&id| self.with_parts(self.dataset(id).hash)));
-        passing.extend(self.unfinished.values().flat_map(|upload| upload.parts.iter().flatten()));
-        passing.extend(self.expected_uploads.keys());
-        self.cut_off_uploads.extend(passing);
     }
 
     /// Those of these files that no dataset, upload or backup needs. Files of which the record knows nothing are

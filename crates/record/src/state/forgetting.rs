@@ -1,7 +1,7 @@
 //! Forgetting deleted datasets and their files, so that the record does not grow with their number.
 //!
 //! A deleted dataset is remembered for as long as a fit or a backup names it, but its parts only for a backup. A disk that was
-//! away meanwhile still erases its copy, because a node keeps only the files that the record names.
+//! away meanwhile sets its copy aside, and erases it when that time is up.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -155,7 +155,7 @@ pub struct State {
     /// Each owner's latest uploads in parts that have become datasets, newest first.
     #[serde(default, skip_serializing_if = "is_default")]
     finished: BTreeMap<String, VecDeque<(UploadId, DatasetId)>>,
-    /// See [`Query::CutOffUploads`].
+    /// Filled by recoveries up to format 21, and no longer read.
     #[serde(default, skip_serializing_if = "is_default")]
     cut_off_uploads: BTreeSet<Digest>,
     #[serde(default, skip_serializing_if = "is_default")]

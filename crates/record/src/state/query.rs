@@ -104,7 +104,7 @@ pub enum Query {
         disk: DiskId,
         after: Option<Digest>,
     },
-    /// The files that a recovered log had [only in passing](State::cut_off_passing_files), and that have not been recorded since.
+    /// Asked by nodes of format 21 after a recovery. It is refused, so they erase nothing until they are upgraded.
     CutOffUploads,
     /// Whether a dataset exists only for loans.
     IsLent(DatasetId),
@@ -136,7 +136,7 @@ impl State {
     pub fn answer(&self, query: &Query, leader: SocketAddr) -> Outcome {
         Ok(match query {
             Query::TakesWrites => Reply::Flag(self.takes_writes()),
-            Query::CutOffUploads => Reply::Condemned(self.cut_off_uploads.iter().copied().collect()),
+            Query::CutOffUploads => return Err(Error::Superseded),
             Query::IsLent(id) => Reply::Flag(self.lent.contains_key(id)),
             Query::LaterFetches { member, longest } => Reply::Datasets(self.later_fetches(*member, *longest)),
             Query::Index => Reply::Index(self.index),

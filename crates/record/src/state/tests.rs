@@ -1344,15 +1344,3 @@ mod late {
         assert!(size(2 * tickets::SENDERS_KEPT, 1, false) < 10 * tickets::SENDERS_KEPT);
     }
 }
-
-#[test]
-fn a_recovery_notes_the_uploads_that_it_cuts_off() {
-    let (mut state, hash, voter) = (State::sample(3), [2; 32], member(1).peer.address);
-    state.take(Command::ExpectUpload(hash)).unwrap();
-    state.cut_off_passing_files();
-    state.restart_with(&[voter, member(2).peer.address]);
-    assert_eq!(state.answer(&Query::CutOffUploads, voter), Ok(Reply::Condemned(vec![hash])));
-    let upload = Upload { hash, holders: vec![1, 2], era: state.files[&hash].era, ..Upload::default() };
-    state.order(Order::RecordDataset(upload)).unwrap();
-    assert_eq!(state.answer(&Query::CutOffUploads, voter), Ok(Reply::Condemned(Vec::new())));
-}

@@ -1,0 +1,94 @@
+//! The folder of files that are set aside. Each may be the only copy of a dataset that the ledger has forgotten.
+//!
+//! A file is kept for [`KEPT_FOR`] from its time of modification, which is set when it arrives. Every call here blocks.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use ledger::Digest;
+
+use super::Disk;
+
+const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
+/// The status names this many files of each node.
+const MOST_LISTED: usize = 20;
+/// No file's time runs from before this was written. Earlier releases kept these files for good, and wrote no such notice.
+const NOTICE: &str = "README";
+const NOTICE_TEXT: &str = "These files may belong to datasets that the cluster has forgotten. `cholla status` lists them.\n\
+    Each is erased 14 days after it came here. Upload again what you want of them, or move it elsewhere.\n";
+
+#[derive(Clone)]
+pub struct Aside {
+    datasets: Disk,
+    aside: Disk,
+}
+
+impl Aside {
+    pub fn of(datasets: &Disk) -> Self {
+        Self { datasets: datasets.clone(), aside: Disk::open(datasets.aside_folder()).leaving_room() }
+    }
+
+    pub fn files(&self) -> Vec<Digest> {
+        self.aside.list().unwrap_or_default()
+    }
+
+    /// Keeps these files of the datasets' folder here as well. Returns those for which that failed.
+    pub fn take(&self, mut files: HashSet<Digest>) -> HashSet<Digest> {
+        let warn = |error: &io::Error| tracing::warn!(%error, "cannot set a file aside");
+        files.retain(|hash| self.take_one(hash).inspect_err(warn).is_err());
+        files
+    }
+
+    fn take_one(&self, hash: &Digest) -> io::Result<()> {
+        let (from, to) = (self.datasets.path(hash), self.aside.path(hash));
+        if !from.try_exists()? {
+            return Ok(());
+        }
+        self.aside.link_or_copy(&from, hash)?;
+        let file = File::open(&to)?;
+        file.set_modified(SystemTime::now())?;
+        tracing::warn!(path = %to.display(), "set aside a file that the ledger may have forgotten");
+        self.aside.sync(&file)
+    }
+
+    /// Of these `files`, brings back those that the ledger wants, and erases those whose time is up. Returns what is then
+    /// here and not among the datasets.
+    pub fn review(&self, files: &[Digest], unwanted: &HashSet<Digest>) -> Option<api::SetAside> {
+        let notice = self.aside.folder().join(NOTICE);
+        if !files.is_empty() && !notice.exists() {
+            drop(fs::write(&notice, NOTICE_TEXT));
+        }
+        let (notice_age, mut kept) = (age(&notice), Vec::new());
+        for hash in files {
+            let path = self.aside.path(hash);
+            let left = KEPT_FOR.saturating_sub(age(&path).min(notice_age));
+            let is_wanted = !unwanted.contains(hash);
+            let is_in_use = || self.datasets.path(hash).exists();
+            // Confirming a copy brings it back.
+            let is_needed =
+                is_wanted && (left.is_zero() || !is_in_use()) && self.datasets.confirm(hash).is_err();
+            if left.is_zero() && !is_needed && fs::remove_file(&path).is_ok() {
+                tracing::warn!(path = %path.display(), "erased a file that was set aside 14 days ago");
+            } else if !is_in_use()
+                && let Ok(metadata) = path.metadata()
+            {
+                let name = blake3::Hash::from(*hash).to_string();
+                kept.push(api::FileAside { name, bytes: metadata.len(), seconds_left: left.as_secs() });
+            }
+        }
+        kept.sort_by_key(|file| file.seconds_left);
+        let (count, bytes) = (kept.len() as u64, kept.iter().map(|file| file.bytes).sum());
+        kept.truncate(MOST_LISTED);
+        let folder = self.aside.folder().display().to_string();
+        (count > 0).then_some(api::SetAside { folder, count, bytes, files: kept })
+    }
+}
+
+/// Zero if it cannot be told.
+fn age(path: &Path) -> Duration {
+    let modified = path.metadata().and_then(|metadata| metadata.modified());
+    modified.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default()
+}

@@ -1,0 +1,109 @@
+"""Files that the ledger does not know are set aside for 14 days, are listed, and come back if it wants them (P94)."""
+
+import contextlib
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+from cluster import wait_until
+from samples import POINT, sites
+
+sys.path.append(str(Path(__file__).parent / "bugs/lib"))
+from _forgotten_table import TABLE, copies_after, copies_in, let_days_pass
+from _storage_nodes import Nodes, patiently
+
+DAY = 24 * 3600
+
+
+def listed(nodes, **options):
+    return [node["set_aside"] for node in nodes.request("GET", "/v1/status", **options)["nodes"] if "set_aside" in node]
+
+
+def swap_ledger(nodes, other):
+    nodes.kill(0)
+    own = (ledger := nodes.data(0) / "ledger.redb").read_bytes()
+    ledger.write_bytes(other or own)
+    nodes.restart(0)
+    return own
+
+
+@contextlib.contextmanager
+def forgetful(datasets_at=None):
+    """A cluster of one that has forgotten the table. Yields it with the table's id, and the ledger that has it."""
+    with Nodes(1, seeds=1) as nodes:
+        nodes.found()
+        if datasets_at:
+            shutil.rmtree(nodes.data(0) / "datasets", ignore_errors=True)
+            (nodes.data(0) / "datasets").symlink_to(datasets_at)
+        older = swap_ledger(nodes, None)
+        dataset = nodes.upload(TABLE)
+        newer = swap_ledger(nodes, older)
+        wait_until(lambda: listed(nodes), "the status to list the file")
+        assert not copies_in(nodes, "datasets")
+        yield nodes, dataset, newer
+
+
+def test_a_forgotten_file_is_listed_for_operators_and_erased_after_14_days():
+    with forgetful() as (nodes, _, _):
+        (aside,) = listed(nodes)
+        (file,) = aside["files"]
+        path = Path(aside["folder"], file["name"])
+        assert (aside["count"], aside["bytes"], path.read_bytes()) == (1, len(TABLE), TABLE)
+        assert 13.9 * DAY < file["seconds_left"] <= 14 * DAY
+        shown = nodes.command("status").stdout
+        assert "Set aside: 1 file" in shown and str(path) in shown
+        assert not listed(nodes, token=nodes.request("POST", "/v1/tokens", {"name": "ann"})["token"])
+        assert copies_after(nodes, 13.9) == 1
+        swap_ledger(nodes, None)
+        assert copies_after(nodes, 0.1) == 0
+        assert not listed(nodes) and "Set aside" not in nodes.command("status").stdout
+
+
+@pytest.mark.parametrize("has_its_own_disk", [False, True])
+def test_a_file_comes_back_with_its_ledger_even_on_its_last_day(has_its_own_disk):
+    with contextlib.ExitStack() as stack:
+        disk = has_its_own_disk and stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        nodes, dataset, newer = stack.enter_context(forgetful(disk))
+        nodes.kill(0)
+        for path in nodes.data(0).glob("datasets.superseded/*"):
+            os.utime(path, (time.time() - 15 * DAY,) * 2)
+        swap_ledger(nodes, newer)
+        assert nodes.evaluate(nodes.new_fit(dataset), POINT)["state"] == "saved"
+        assert copies_after(nodes, 15) == copies_in(nodes, "datasets") == 1
+        assert not listed(nodes)
+
+
+def test_a_loan_of_the_same_table_does_not_take_the_forgotten_one_with_it():
+    with forgetful() as (nodes, _, _):
+        nodes.request("POST", "/v1/datasets?loan=77", TABLE)
+        nodes.request("DELETE", "/v1/loans/77")
+        assert copies_after(nodes, 1) == 1 and listed(nodes)
+
+
+def test_what_an_earlier_release_kept_for_good_gets_14_days_from_the_upgrade():
+    with Nodes(1, seeds=1) as nodes:
+        nodes.found()
+        (folder := nodes.data(0) / "datasets.superseded").mkdir()
+        (old := folder / ("a" * 64)).write_bytes(TABLE)
+        os.utime(old, (time.time() - 100 * DAY,) * 2)
+        assert [copies_after(nodes, days) for days in (13, 1)] == [1, 0]
+
+
+def test_real_deletions_leave_nothing_after_restarts_nor_on_a_node_that_was_down():
+    for count in 1, 3:
+        with Nodes(count, seeds=count) as nodes:
+            nodes.found()
+            dataset = nodes.upload(TABLE)
+            wait_until(lambda count=count: copies_in(nodes, "datasets") == count, "all copies")
+            nodes.kill(*range(count))
+            nodes.restart(*range(count))
+            let_days_pass(nodes, 0)
+            down = range(2, count)
+            nodes.kill(*down)
+            assert isinstance(patiently(lambda dataset=dataset: nodes.request("DELETE", f"/v1/datasets/{dataset}"), 60), dict)
+            nodes.restart(*down)
+            assert copies_after(nodes, 0) == 0
