@@ -11,8 +11,9 @@
 #
 # The nodes wait until that secret exists. Afterwards, remove the pod `cholla-init` from this file.
 #
-# A pod that is stopped gets SIGTERM, and has 20 s to hand over its work, its vote and its copies. So a new image upgrades
-# the nodes in turn. Scale down by one replica at a time, and keep its volume until `cholla status` says that the cluster can
+# A pod that is stopped gets SIGTERM, and has 20 s to hand over its work, its vote and its copies. To upgrade, change the
+# image, and then delete the pods in turn, as under "Upgrading" in docs/operations.md.
+# Scale down by one replica at a time, and keep its volume until `cholla status` says that the cluster can
 # lose a node again. To stop the whole cluster, scale to 0 in one step, and later back to the same number.
 #
 # The ledger knows a voter by its address, and a pod's changes at each start. So each node advertises a Service of its
@@ -25,6 +26,8 @@ spec:
   serviceName: cholla-seeds
   # No voter is ready until the others are up.
   podManagementPolicy: Parallel
+  # Under that policy, a rolling update would stop a pod while another is down, and so take away the quorum.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: cholla}
   template:
@@ -78,6 +81,15 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 100Gi}
+---
+# Likewise, no machine is drained of its pod while another pod is not ready.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: cholla}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {app: cholla}
 ---
 # For clients, at http://cholla:7401.
 apiVersion: v1

@@ -12,6 +12,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import yaml
 from cluster import BINARY, Cluster, as_flags, cholla, free_address, history, printed, wait_until
 from lone_node import KEYS, lone_node
 from samples import POINT, sites
@@ -143,6 +144,14 @@ def test_the_unit_is_sound(tmp_path):
     unit.write_text((DEPLOY / "cholla.service").read_text().replace("/usr/local/bin/cholla", BINARY))
     verified = subprocess.run(["systemd-analyze", "verify", unit], capture_output=True, text=True)
     assert verified.returncode == 0 and "cholla.service" not in verified.stderr
+
+
+def test_no_manager_stops_a_node_that_the_cluster_needs():
+    """By default, systemd ends a unit when the kernel kills any of its processes, and a rolling update passes over a pod that is down."""
+    assert "\nOOMPolicy=continue\n" in (DEPLOY / "cholla.service").read_text()
+    specs = {it["kind"]: it["spec"] for it in yaml.safe_load_all((DEPLOY / "cholla.yaml").read_text())}
+    assert specs["StatefulSet"]["updateStrategy"] == {"type": "OnDelete"}
+    assert specs["PodDisruptionBudget"] == {"maxUnavailable": 1, "selector": specs["StatefulSet"]["selector"]}
 
 
 class UnitMachines(Cluster):

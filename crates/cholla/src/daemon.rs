@@ -25,6 +25,7 @@ pub fn run(options: Options) -> Result<(), Error> {
     let outcome = own.block_on(live(&options, threads, for_clients.handle()));
     // They end with the process. A thread that still waits for a file would panic if their timers went first.
     std::mem::forget((own, for_clients));
+    crate::log::exit_even_if_stalled(outcome.is_err().into());
     outcome
 }
 

@@ -14,8 +14,10 @@ use tracing_subscriber::EnvFilter;
 const MOST_WAITING: usize = 4096;
 /// A panic may end the process, so its thread gives the message this long to be written.
 const LAST_WORDS: Duration = Duration::from_millis(200);
+/// A node that has ended gives its output this long.
+const LAST_OUTPUT: Duration = Duration::from_secs(5);
 
-/// Starts the log. Dropping the result writes what is left, but waits only for about a second.
+/// Starts the log. Dropping the result writes what is left, and may wait for ever if standard output has stalled.
 pub fn start(is_json: bool) -> WorkerGuard {
     let builder = NonBlockingBuilder::default().buffered_lines_limit(MOST_WAITING).lossy(true);
     let (queue, guard) = builder.thread_name("cholla-log").finish(io::stderr());
@@ -26,6 +28,14 @@ pub fn start(is_json: bool) -> WorkerGuard {
     let log = log.with_ansi(false).log_internal_errors(false);
     drop(if is_json { log.json().try_init() } else { log.try_init() });
     guard
+}
+
+/// For a node that has ended. The process soon exits with this `status`, even if what it still prints is never read.
+pub fn exit_even_if_stalled(status: i32) {
+    drop(std::thread::Builder::new().spawn(move || {
+        std::thread::sleep(LAST_OUTPUT);
+        std::process::exit(status)
+    }));
 }
 
 /// Rust's own hook writes on the thread that panics.

@@ -19,6 +19,7 @@ use super::reserve::may_shorten;
 /// Every page is a whole number of these. Only the header is not, and it is read once.
 const BLOCK: usize = 4096;
 const UNKNOWN: u64 = 0;
+static ZEROS: [u8; 16 * BLOCK] = [0; 16 * BLOCK];
 
 #[derive(Debug)]
 pub struct CheckedFile {
@@ -26,6 +27,8 @@ pub struct CheckedFile {
     /// The same file, for asking about its disk.
     handle: File,
     hashes: Mutex<Vec<u64>>,
+    /// Where redb takes the file to end, if it has been left longer than that.
+    end: Mutex<Option<u64>>,
     pulse: Pulse,
 }
 
@@ -36,7 +39,25 @@ impl CheckedFile {
     }
 
     pub fn new(file: File, pulse: Pulse) -> io::Result<Self> {
-        Ok(Self { handle: file.try_clone()?, file: FileBackend::new(file), hashes: Mutex::default(), pulse })
+        let (handle, hashes, end) = (file.try_clone()?, Mutex::default(), Mutex::default());
+        Ok(Self { handle, file: FileBackend::new(file), hashes, end, pulse })
+    }
+
+    /// Sets the length, but leaves the file longer unless it `may_shorten`. redb takes a tail for free pages, since a crash
+    /// can leave one too.
+    fn resize(&self, len: u64, may_shorten: bool) -> Result<(), BackendError> {
+        self.hashes.lock().truncate(len as usize / BLOCK);
+        let (mut end, actual) = (self.end.lock(), self.len()?);
+        // What a growth adds must be zeros, also where it comes from such a tail.
+        let stale = end.unwrap_or(actual)..len.min(actual);
+        for offset in stale.clone().step_by(ZEROS.len()) {
+            self.write(offset, &ZEROS[..ZEROS.len().min((stale.end - offset) as usize)])?;
+        }
+        if len > actual || may_shorten {
+            self.pulse.during(|| self.file.set_len(len))?;
+        }
+        *end = (len < actual && !may_shorten).then_some(len);
+        Ok(())
     }
 
     /// Visits each block that these bytes touch, with what is remembered of it, and its hash if they cover it.
@@ -72,12 +93,7 @@ impl StorageBackend for CheckedFile {
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        self.hashes.lock().truncate(len as usize / BLOCK);
-        self.pulse.during(|| match len > self.file.len()? || may_shorten(&self.handle) {
-            true => self.file.set_len(len),
-            // redb takes a tail for free pages, since a crash can leave one too.
-            false => Ok(()),
-        })
+        self.resize(len, self.pulse.during(|| may_shorten(&self.handle)))
     }
 
     fn len(&self) -> Result<u64, BackendError> {
@@ -114,5 +130,23 @@ impl StorageBackend for CheckedFile {
 
     fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
         self.file.query_lock_range(start, end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_growth_adds_zeros_after_a_shortening_that_was_skipped() {
+        let file = CheckedFile::new(tempfile::tempfile().unwrap(), Pulse::default()).unwrap();
+        let mut bytes = vec![7; 40 * BLOCK];
+        file.write(0, &bytes).unwrap();
+        for blocks in [2, 1, 20, 50] {
+            file.resize(blocks * BLOCK as u64, false).unwrap();
+            assert_eq!(file.len().unwrap(), blocks.max(40) * BLOCK as u64);
+        }
+        file.read(0, &mut bytes).unwrap();
+        assert!(bytes[..BLOCK].iter().all(|&it| it == 7) && bytes[BLOCK..].iter().all(|&it| it == 0));
     }
 }

@@ -16,8 +16,8 @@ use super::pulse::Pulse;
 
 /// A node with less room than this does not become a voter.
 pub const LEAST: u64 = 16 << 20;
-/// redb grows a file by doubling it, but by no more than this. It may then write anywhere in the new half.
-const LONGEST_GROWTH: u64 = 4 << 30;
+/// redb grows a file by doubling it until it is this long, and then by such regions. It may write anywhere in the new part.
+const REGION: u64 = 4 << 30;
 /// The unit in which the system counts a file's blocks.
 const BLOCK: u64 = 512;
 
@@ -60,11 +60,9 @@ impl Reserve {
     fn make_whole(&self) -> io::Result<()> {
         let metadata = self.file.metadata()?;
         let (length, held) = (metadata.len(), metadata.blocks() * BLOCK);
-        // redb gives a value a power of two, and grows the file by twice that if doubling is not enough.
-        let awaited = self.gauge.awaited.load(Relaxed).next_power_of_two();
-        let wanted = length + length.clamp(LEAST, LONGEST_GROWTH).max(2 * awaited);
+        let wanted = length + next_growth(length, self.gauge.awaited.load(Relaxed));
         // A short reserve has gone into the last doubling, so most of the file's second half is free.
-        self.gauge.longest.store(length.clamp(LEAST / 2, LONGEST_GROWTH) / 8, Relaxed);
+        self.gauge.longest.store(length.clamp(LEAST / 2, REGION) / 8, Relaxed);
         if held >= wanted {
             Ok(())
         } else if free_bytes(&self.file) >= wanted - held {
@@ -75,6 +73,14 @@ impl Reserve {
             Err(io::ErrorKind::StorageFull.into())
         }
     }
+}
+
+/// The most by which redb may next grow a file of this `length`, while a value of `awaited` bytes waits to be written.
+fn next_growth(length: u64, awaited: u64) -> u64 {
+    // redb gives a value a power of two, and wants room for twice that.
+    let for_value = (2 * awaited.next_power_of_two()).max(LEAST);
+    // If the rest of the last region is less than that, it adds the rest and one more region.
+    if length < REGION { length.max(for_value) } else { REGION + for_value }
 }
 
 /// Whether a file can be shortened. That frees its reserve, which on a full disk another program would take at once.
@@ -100,4 +106,16 @@ fn allocate(file: &File, bytes: u64) -> io::Result<()> {
 #[cfg(not(target_os = "linux"))]
 fn allocate(_: &File, _: u64) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_reserve_of_a_long_file_covers_the_rest_of_a_region_and_one_more() {
+        let (rest, value) = (100 << 20, 60 << 20);
+        assert!(next_growth(2 * REGION - rest, value) >= rest + REGION);
+        assert_eq!([1 << 20, 1 << 30].map(|length| next_growth(length, 0)), [LEAST, 1 << 30]);
+    }
 }
