@@ -10,7 +10,7 @@ pub mod founding;
 mod log;
 pub mod machine;
 pub mod origin;
-mod pulse;
+pub mod pulse;
 pub mod receipt;
 pub mod reserve;
 pub mod seals;

@@ -95,7 +95,11 @@ impl Content {
             return Ok(rest[..rest.len().min(most)].to_vec());
         };
         let mut chunk = vec![0; (parts.on_disk - offset).min(most as u64) as usize];
-        parts.ailments.watch(|| file.with(|file| file.read_exact_at(&mut chunk, offset))).map(|()| chunk)
+        parts
+            .ailments
+            .pulse
+            .during(|| file.with(|file| file.read_exact_at(&mut chunk, offset)))
+            .map(|()| chunk)
     }
 }
 
@@ -172,12 +176,12 @@ impl Verified {
     pub(super) fn open_watched(path: &Path, hash: Digest, ailments: &Ailments) -> io::Result<Self> {
         let mut file = ailments.unless_hung(|| File::open(path))?;
         let mut parts = Parts {
-            on_disk: ailments.watch(|| file.metadata())?.len(),
+            on_disk: ailments.pulse.during(|| file.metadata())?.len(),
             ailments: ailments.clone(),
             ..Parts::default()
         };
         if parts.short.grows_to(parts.on_disk) {
-            ailments.watch(|| file.read_to_end(&mut parts.in_memory))?;
+            ailments.pulse.during(|| file.read_to_end(&mut parts.in_memory))?;
             parts.on_disk = 0;
         } else {
             parts.file = Some(Backing::stored(file, path));

@@ -215,7 +215,7 @@ impl Files {
             // The next try does without the disk.
             tokio::select! {
                 found = self.find(hash, size, sources) => break found.ok_or(()),
-                () = self.disk.ailments.next_hang() => drop(slot.arriving.lock().take()),
+                () = self.disk.ailments.pulse.next_hang() => drop(slot.arriving.lock().take()),
             }
         };
         let found = slot.whole.get_or_try_init(find).await;
@@ -254,7 +254,7 @@ impl Files {
         let disk = self.disk.clone();
         tokio::select! {
             room = blocking(move || disk.check_room_for(size)) => room,
-            () = self.disk.ailments.next_hang() => Ok(()),
+            () = self.disk.ailments.pulse.next_hang() => Ok(()),
         }
     }
 
@@ -263,7 +263,7 @@ impl Files {
         let disk = self.disk.clone();
         tokio::select! {
             has = blocking(move || disk.has(&hash)) => has,
-            () = self.disk.ailments.next_hang() => false,
+            () = self.disk.ailments.pulse.next_hang() => false,
         }
     }
 

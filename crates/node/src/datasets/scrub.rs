@@ -59,7 +59,7 @@ impl Datasets {
             let disk = self.files.disk().clone();
             let now = tokio::select! {
                 probed = blocking(move || disk.probe()) => probed.ok(),
-                () = self.ailments().next_hang() => None,
+                () = self.ailments().pulse.next_hang() => None,
             };
             if now == Some(true) || now == before || self.scrub(|_| true, Duration::ZERO).await {
                 before = now;

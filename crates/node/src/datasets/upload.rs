@@ -69,7 +69,7 @@ impl Incoming {
         async move {
             tokio::select! {
                 error = replaced => error.into(),
-                () = ailments.next_hang() => {
+                () = ailments.pulse.next_hang() => {
                     api::Error::new(Code::Unavailable, "this node's disk has stopped answering; try another")
                 }
             }
