@@ -107,3 +107,20 @@ def test_real_deletions_leave_nothing_after_restarts_nor_on_a_node_that_was_down
             assert isinstance(patiently(lambda dataset=dataset: nodes.request("DELETE", f"/v1/datasets/{dataset}"), 60), dict)
             nodes.restart(*down)
             assert copies_after(nodes, 0) == 0
+
+
+def test_older_ledgers_on_all_voters_erase_no_table_that_was_deleted_and_uploaded_again():
+    with Nodes(2, seeds=2) as nodes:
+        nodes.found()
+        nodes.request("DELETE", f"/v1/datasets/{nodes.upload(TABLE)}")
+        wait_until(lambda: not copies_in(nodes, "datasets*"), "the erasure")
+        nodes.kill(0, 1)
+        older = {path: path.read_bytes() for path in nodes.directory.glob("node-*/*") if path.is_file()}
+        nodes.restart(0, 1)
+        nodes.upload(TABLE)
+        nodes.kill(0, 1)
+        for path, content in older.items():
+            path.write_bytes(content)
+        nodes.restart(0, 1)
+        wait_until(lambda: not copies_in(nodes, "datasets"), "the sweep")
+        assert copies_in(nodes, "datasets.superseded")

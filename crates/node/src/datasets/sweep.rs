@@ -12,6 +12,7 @@ use tokio::time::sleep;
 
 use super::Datasets;
 use super::aside::Aside;
+use super::history::Since;
 use crate::blocking;
 use crate::variances::KeptVariances;
 
@@ -50,9 +51,11 @@ impl Datasets {
         let (mut assignments, disk) = (self.ledger.assignments(), self.files.disk().clone());
         let (aside, mut findings) = (blocking(move || Aside::of(&disk)).await, Findings::default());
         loop {
-            let seen = assignments.borrow_and_update().condemnations;
+            let Assignments { me, condemnations: seen, .. } = *assignments.borrow_and_update();
             let history = self.ledger.lineage();
-            let is_due = |now: &Assignments| now.condemnations != seen || self.ledger.lineage() != history;
+            let is_due = |now: &Assignments| {
+                (now.me, now.condemnations) != (me, seen) || self.ledger.lineage() != history
+            };
             let is_swept = self.sweep(&aside, &mut findings).await.unwrap_or(false);
             let pause = match is_swept & variances.sweep(&self.ledger).await.is_ok() {
                 false => RETRY,
@@ -70,6 +73,13 @@ impl Datasets {
     /// False if it should be tried again.
     async fn sweep(&self, aside: &Aside, findings: &mut Findings) -> Result<bool, Error> {
         let (disk, folder, is_alone) = (self.files.disk().clone(), aside.clone(), self.ledger.is_alone());
+        let assignments = self.ledger.assignments();
+        // Only a member is told how many there have been.
+        let deletions = || {
+            let now = assignments.borrow();
+            (is_alone || now.me.is_some()).then_some(now.condemnations).ok_or(Error::Unavailable)
+        };
+        deletions()?;
         let (listed, saved, mut set_aside) =
             blocking(move || (disk.list().ok(), disk.begin_sweep(), folder.files())).await;
         findings.seen_wanted.extend(saved);
@@ -79,21 +89,24 @@ impl Datasets {
         let all = [&held[..], &set_aside, &self.cache.hashes(), &self.forms.hashes()].concat();
         let unwanted = HashSet::<Digest>::from_iter(self.ledger.condemned(&all).await?);
         let (going, staying): (Vec<_>, Vec<_>) = held.iter().partition(|&hash| unwanted.contains(hash));
-        let mut deleted = HashSet::<Digest>::from_iter(self.ledger.known_as_deleted(&going).await?);
-        let index = if is_alone { Some(self.ledger.index().await?) } else { None };
+        let deleted = HashSet::<Digest>::from_iter(self.ledger.known_as_deleted(&going).await?);
+        let deletions = deletions()?;
+        let progress = if is_alone { self.ledger.index().await? } else { deletions };
         let history = before.filter(|_| before == self.ledger.lineage()).ok_or(Error::Unavailable)?;
 
-        // The ledger of a cluster of one may be an old copy, which knows of a deletion but not of a later upload.
-        deleted.retain(|hash| !is_alone || findings.seen_wanted.contains(hash));
-        findings.doubtful.extend(going.iter().filter(|&hash| !deleted.contains(hash)));
+        let note = self.history_note.clone();
+        let since = match is_listed && findings.history.replace(history) != Some(history) {
+            true => blocking(move || note.compare(history, deletions)).await,
+            false => Since::Nothing,
+        };
+        // A deletion that is older than the copy may be that of an old ledger, which lacks a later upload of the same file.
+        let is_recent = |hash| since == Since::Deletions || findings.seen_wanted.contains(hash);
+        findings.doubtful.extend(going.iter().filter(|&hash| !(deleted.contains(hash) && is_recent(hash))));
+        if since == Since::WentBack {
+            findings.doubtful.extend(held);
+        }
         going.iter().for_each(|hash| _ = findings.seen_wanted.remove(hash));
         findings.seen_wanted.extend(&staying);
-        if is_listed && findings.history.replace(history) != Some(history) {
-            let note = self.history_note.clone();
-            if blocking(move || note.has_gone_back(history)).await {
-                findings.doubtful.extend(held);
-            }
-        }
 
         let (disk, aside, note) = (self.files.disk().clone(), aside.clone(), self.history_note.clone());
         let (cache, forms, doubtful) = (self.cache.clone(), self.forms.clone(), findings.doubtful.clone());
@@ -105,11 +118,11 @@ impl Datasets {
             set_aside.sort_unstable();
             set_aside.dedup();
             let failed = aside.take(doubtful);
+            let is_done = disk.erase(&Vec::from_iter(going.into_iter().filter(|it| !failed.contains(it))));
             if is_listed && failed.is_empty() {
                 // A folder that has no ledger is refused while `datasets/` has any file.
-                if is_alone && staying.is_empty() { note.remove() } else { note.write(history, index) }
+                if is_alone && staying.is_empty() { note.remove() } else { note.write(history, progress) }
             }
-            let is_done = disk.erase(&Vec::from_iter(going.into_iter().filter(|it| !failed.contains(it))));
             (is_done, failed, aside.review(&set_aside, &unwanted))
         })
         .await;
