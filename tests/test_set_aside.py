@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from cluster import wait_until
-from samples import POINT, sites
+from samples import POINT
 
 sys.path.append(str(Path(__file__).parent / "bugs/lib"))
 from _forgotten_table import TABLE, copies_after, copies_in, let_days_pass
@@ -93,20 +93,20 @@ def test_what_an_earlier_release_kept_for_good_gets_14_days_from_the_upgrade():
         assert [copies_after(nodes, days) for days in (13, 1)] == [1, 0]
 
 
-def test_real_deletions_leave_nothing_after_restarts_nor_on_a_node_that_was_down():
-    for count in 1, 3:
-        with Nodes(count, seeds=count) as nodes:
-            nodes.found()
-            dataset = nodes.upload(TABLE)
-            wait_until(lambda count=count: copies_in(nodes, "datasets") == count, "all copies")
-            nodes.kill(*range(count))
-            nodes.restart(*range(count))
-            let_days_pass(nodes, 0)
-            down = range(2, count)
-            nodes.kill(*down)
-            assert isinstance(patiently(lambda dataset=dataset: nodes.request("DELETE", f"/v1/datasets/{dataset}"), 60), dict)
-            nodes.restart(*down)
-            assert copies_after(nodes, 0) == 0
+@pytest.mark.parametrize("count", [1, 3])
+def test_real_deletions_leave_nothing_after_restarts_nor_on_a_node_that_was_down(count):
+    with Nodes(count, seeds=count) as nodes:
+        nodes.found()
+        dataset = nodes.upload(TABLE)
+        wait_until(lambda: copies_in(nodes, "datasets") == count, "all copies")
+        nodes.kill(*range(count))
+        nodes.restart(*range(count))
+        let_days_pass(nodes, 0)
+        down = range(2, count)
+        nodes.kill(*down)
+        assert isinstance(patiently(lambda: nodes.request("DELETE", f"/v1/datasets/{dataset}"), 60), dict)
+        nodes.restart(*down)
+        assert copies_after(nodes, 0) == 0
 
 
 def test_older_ledgers_on_all_voters_erase_no_table_that_was_deleted_and_uploaded_again():

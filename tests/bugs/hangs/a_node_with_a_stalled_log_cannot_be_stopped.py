@@ -1,9 +1,10 @@
 """A node does not end at SIGINT if its log has stalled, and standard output goes to the same place (N28).
 
-The Slurm job and systemd both send the two streams to one place. With a full queue, `tracing-appender`'s guard prints a line to
-standard output when it is dropped, and waits there for ever.
-The node has stopped working by then, and takes no further SIGINT or SIGTERM. A right node ends within seconds, with status 0.
-So does one that cannot start, with status 1, though it cannot say why.
+The Slurm job and systemd both send the two streams to one place. With a full queue, `tracing-appender`'s guard prints
+a line to standard output when it is dropped, and waits there for ever. The node has stopped working by then, and takes
+no further SIGINT or SIGTERM.
+
+A right node ends within seconds, with status 0. So does one that cannot start, with status 1, though it cannot say why.
 """
 
 import contextlib
@@ -19,7 +20,8 @@ from verdict import verdict
 # More than the pipe and the queue of 4,096 entries hold.
 REQUESTS, SECONDS = 6000, 60
 # The manual's setting for a line about each request.
-ENVIRONMENT = os.environ | {"CHOLLA_TOKEN": "the-token-of-this-node-alone", "CHOLLA_LOG": "info,openraft=off,cholla::http=debug"}
+LOG = "info,openraft=off,cholla::http=debug"
+ENVIRONMENT = os.environ | {"CHOLLA_TOKEN": "the-token-of-this-node-alone", "CHOLLA_LOG": LOG}
 
 
 def is_ready(http):
@@ -46,8 +48,10 @@ def fails_into_a_full_pipe():
 def ends(shares_the_pipe):
     http, (_reader, writer) = free_address(), os.pipe()
     with tempfile.TemporaryDirectory() as folder:
-        command = [BINARY, "node", "--data", f"{folder}/node", "--listen", free_address(), "--http", http, "--threads=1", "--memory=512MiB"]
-        node = subprocess.Popen(command, env=ENVIRONMENT, stderr=writer, stdout=writer if shares_the_pipe else subprocess.DEVNULL)
+        command = [BINARY, "node", "--data", f"{folder}/node", "--listen", free_address(), "--http", http]
+        command += ["--threads=1", "--memory=512MiB"]
+        stdout = writer if shares_the_pipe else subprocess.DEVNULL
+        node = subprocess.Popen(command, env=ENVIRONMENT, stderr=writer, stdout=stdout)
         try:
             wait_until(lambda: is_ready(http), "the node")
             assert all(is_ready(http) for _ in range(REQUESTS))

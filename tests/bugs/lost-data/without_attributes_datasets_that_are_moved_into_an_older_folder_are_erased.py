@@ -1,8 +1,8 @@
-"""A cluster of one goes back to an older copy of its folder, and gets today's `datasets/` by a copy that drops attributes.
+"""A cluster of one goes back to an older folder, and gets today's `datasets/` by a copy that drops attributes.
 
-Plain `cp -r`, `rsync -a` and `tar` drop the extended attributes. Nothing then showed that the ledger was old, and the node erased
-the only copy of a table that this ledger knew as deleted, and that was uploaded again since. The same goes for a table that it
-knows as something which is deleted later.
+Plain `cp -r`, `rsync -a` and `tar` drop the extended attributes. Nothing then showed that the ledger was old, and the
+node erased the only copy of a table that this ledger knew as deleted, and that was uploaded again since. The same goes
+for a table that it knows as something which is deleted later.
 
 A right program sets the file aside. In the control the copy keeps its attributes.
 """
@@ -39,6 +39,7 @@ def is_set_aside(copy, known_as="deleted"):
 
 
 assert is_set_aside(shutil.copy2), "the control"
-trials = [(shutil.copyfile, known_as) for known_as in ("deleted", "loan", "last part", "another's")] + [(copy_only_tables, "deleted")]
+trials = [(shutil.copyfile, known_as) for known_as in ("deleted", "loan", "last part", "another's")]
+trials.append((copy_only_tables, "deleted"))
 erased = [(copy.__name__, known_as) for copy, known_as in trials if not is_set_aside(copy, known_as)]
 verdict(bool(erased), f"the only copy was erased in the trials {erased}; right is in none")

@@ -1,5 +1,5 @@
-"""A node was down during a deletion, which the ledger has since forgotten. It erases its copy 14 days after it returns, also
-after a recovery (P51).
+"""A node was down during a deletion, which the ledger has since forgotten. It erases its copy 14 days after it
+returns, also after a recovery (P51).
 """
 
 import time
