@@ -130,7 +130,7 @@ CASES = {
     "dates in doubt": Case(csv(["2020-02-28", "03/01/2020"]), "time", "row 2, column"),
     "numbers for dates": Case(csv(["2020-02-28", "2020-03-01"]), "time", "row 1, column", csv([1], new=True)),
     "spaces before the header": Case(b" \n" + PLAIN, "covariate", DEPTHS),
-    "a zero in a late note": Case(noted(*["ok"] * 59, "\0"), "replicate", ["1"]),
+    "a zero in a late note": Case(noted(*["ok"] * 59, "\0"), "replicate", "has a zero byte"),
     "stored numbers for padded codes": Case(csv(["01", "02"]), "factor", [*"ab"], parquet([2], new=True), ["b"]),
     "padded codes for stored numbers": Case(parquet([0.5, 2.0]), "replicate", [*"ab"], csv(["0.50"], new=True), ["a"]),
     "a stored number for two months": Case(csv(MONTHS), "factor", "2021.1", parquet([2021.10], new=True)),

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use indexmap::IndexMap;
 
 use crate::cells::gaps::Gaps;
-use crate::cells::moments;
 use crate::cells::numbers::{self, Readings};
+use crate::cells::{limits, moments};
 use crate::codes::Spread;
 use crate::doubts::Doubts;
 use crate::error::{Sighting, Spot};
@@ -14,7 +14,7 @@ use crate::part::{Cell, Part};
 use crate::spans::Spans;
 use crate::{Dates, Storage, Use, Wanted};
 
-/// The spellings of a column that has no use yet are compared only until there are this many.
+/// The spellings of a column that may well hold numbers are noted only until there are this many.
 const MOST_EVIDENT: usize = 10_000;
 /// The sizes beyond which a number is no latitude, no longitude, and nothing to compute with.
 pub const LIMITS: [f64; 3] = [90.0, 360.0, 1e100];
@@ -56,6 +56,10 @@ pub struct Calendar {
     pub doubtful_digits: Option<Sighting>,
     /// How many have the digits of a date [in another order](moments::are_another_date).
     pub other_dates: usize,
+    /// How many cells of text are plainly dates, if only in an order that the user would have to state.
+    pub plain_dates: usize,
+    /// Whether any has its parts in other places than `2024-01-31 05:06` has.
+    pub is_beyond_iso: bool,
 }
 
 pub struct Census<'a> {
@@ -71,7 +75,7 @@ pub struct Census<'a> {
     pub spellings: IndexMap<Box<str>, Spot>,
     /// The places among those of the numbers that the file stores as such, for [`Use::Evident`].
     pub stored: Vec<usize>,
-    /// Whether there were too many to note, for [`Use::Evident`].
+    /// Whether there were too many to note.
     pub has_overflowed: bool,
     may_overflow: bool,
     pub numbers: usize,
@@ -80,8 +84,10 @@ pub struct Census<'a> {
     pub are_whole: bool,
     /// Whether any is written as an integer that a double cannot hold.
     pub has_long_serial: bool,
-    /// Whether any integer is written with a leading zero, as codes are.
-    pub is_padded: bool,
+    /// Whether every number is written as an integer, of any length.
+    pub are_integers: bool,
+    /// The first integer that is written with a leading zero, as codes are.
+    pub padded: Option<Sighting>,
     /// By decimal mark.
     pub tallies: [Tally; 2],
     /// The first number that the marks read differently, and how many they do.
@@ -92,6 +98,11 @@ pub struct Census<'a> {
     pub doubts: Doubts,
     /// The first cell that is neither a number nor a gap among numbers.
     pub word: Option<Sighting>,
+    pub words: usize,
+    /// The first of those that may be a detection limit.
+    pub limit: Option<Sighting>,
+    /// The first detection limit that the user has named as a gap.
+    pub dropped_limit: Option<Sighting>,
     pub calendar: Calendar,
     /// The numbers of the last part, with NaN for any other cell.
     pub latest: Vec<f64>,
@@ -108,7 +119,9 @@ impl<'a> Census<'a> {
     ) -> Self {
         let may_be_labels = wanted.has(&[Use::Term, Use::Operand]);
         let is_evident = wanted.has(&[Use::Evident]);
+        let may_be_codes = wanted.typed && storage == Storage::Untyped && !wanted.has(Use::LABELS);
         let spells_all = wanted.has(Use::LABELS)
+            || may_be_codes
             || may_be_labels && storage == Storage::Text
             || is_evident && storage != Storage::Rounded;
         Self {
@@ -120,18 +133,22 @@ impl<'a> Census<'a> {
             spellings: IndexMap::new(),
             stored: Vec::new(),
             has_overflowed: false,
-            may_overflow: wanted.uses == [Use::Evident] && storage != Storage::Text,
+            may_overflow: may_be_codes || wanted.uses == [Use::Evident] && storage != Storage::Text,
             numbers: 0,
             first_number: None,
             are_whole: true,
             has_long_serial: false,
-            is_padded: false,
+            are_integers: true,
+            padded: None,
             tallies: Default::default(),
             ambiguous: None,
             ambiguities: 0,
             ambiguous_with: Default::default(),
             doubts: Doubts::default(),
             word: None,
+            words: 0,
+            limit: None,
+            dropped_limit: None,
             calendar: Calendar::default(),
             latest: Vec::new(),
             latest_spellings: Vec::new(),
@@ -151,7 +168,7 @@ impl<'a> Census<'a> {
 
     pub fn add(&mut self, part: &Part, gaps: &Gaps) {
         let is_time = self.wanted.has(&[Use::Time]);
-        let may_be_dates = self.wanted.has(&[Use::Time, Use::Term]);
+        let may_be_dates = self.wanted.typed || self.wanted.has(&[Use::Time, Use::Term]);
         self.doubts.enter(part.file.as_ref());
         self.latest.clear();
         self.latest_spellings.clear();
@@ -160,7 +177,11 @@ impl<'a> Census<'a> {
             let content = Content::of(cell, gaps);
             let mut number = f64::NAN;
             match content {
-                Content::Gap => {}
+                Content::Gap => {
+                    if matches!(cell, Cell::Text(text) if limits::is_named_a_gap(text, gaps)) {
+                        self.dropped_limit.get_or_insert_with(sighting);
+                    }
+                }
                 Content::Number(readings) => {
                     number = self.add_number(cell, readings, &sighting);
                     if may_be_dates {
@@ -169,7 +190,11 @@ impl<'a> Census<'a> {
                 }
                 Content::Word(text) => {
                     self.word.get_or_insert_with(sighting);
-                    if is_time {
+                    self.words += 1;
+                    if self.limit.is_none() && limits::may_be_limit(text) {
+                        self.limit = Some(sighting());
+                    }
+                    if is_time || self.wanted.typed {
                         self.calendar.add_text(text, self.orders, &sighting);
                     }
                 }
@@ -237,8 +262,10 @@ impl<'a> Census<'a> {
             }
             _ => false,
         };
-        self.is_padded |=
-            is_integer && matches!(cell, Cell::Text(text) if text.len() > 1 && text.starts_with('0'));
+        if is_integer && matches!(cell, Cell::Text(text) if text.len() > 1 && text.starts_with('0')) {
+            self.padded.get_or_insert_with(sighting);
+        }
+        self.are_integers &= is_integer;
         self.are_whole &= is_integer && number.abs() < 1e15;
         self.has_long_serial |= number.abs() >= 1e15
             && matches!(cell, Cell::Text(text) | Cell::Stored(text) if !text.contains(['e', 'E', 'n', 'N']));
@@ -316,6 +343,15 @@ impl Calendar {
         for (misfit, _) in self.misfits.iter_mut().zip([one, other]).filter(|(_, moment)| moment.is_none()) {
             misfit.get_or_insert_with(sighting);
         }
+        let is_date = one.or(other).is_some()
+            || [Dates::Dmy, Dates::Mdy, Dates::Ymd]
+                .iter()
+                .any(|&it| moments::parse(text, it, true).is_some());
+        // In `2024-02-27_1`, the last number may count runs and not hours.
+        let is_plain =
+            || text.contains([':', ' ', 'T']) || !text.contains('_') && text.matches('-').count() < 3;
+        self.plain_dates += usize::from(is_date && is_plain());
+        self.is_beyond_iso |= !moments::is_laid_out_as_iso(text);
         let Some(moment) = one.or(other) else { return };
         self.first.get_or_insert_with(sighting);
         if other.is_some_and(|other| other != moment) {

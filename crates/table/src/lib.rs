@@ -39,7 +39,7 @@ pub use clock::Clock;
 pub use error::{Error, Result};
 pub use levels::Levels;
 pub use meaning::{Holds, Labels};
-pub use options::{Dates, Decimal, Interface, Options, Spelling};
+pub use options::{Dates, Decimal, Interface, Options, Padded, Spelling};
 pub use part::Storage;
 pub use reading::{Reading, Request, Table};
 pub use screen::{Screen, as_labels};

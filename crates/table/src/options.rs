@@ -24,6 +24,8 @@ pub struct Options {
     pub table: Option<String>,
     /// What to make of labels that differ only in case, width, accents, spaces, dashes or a last full stop.
     pub spelling: Option<Spelling>,
+    /// What to make of digits with leading zeros, such as `06`, which are otherwise codes.
+    pub padded: Option<Padded>,
 }
 
 impl Options {
@@ -47,7 +49,7 @@ pub enum Dates {
     Mdy,
     /// `23/01/31`, `202301` or `2023013124`.
     Ymd,
-    /// Numbers that look like dates are plain numbers.
+    /// Numbers that look like dates are plain numbers, and a formula gets dates as the text that they are written in.
     None,
 }
 
@@ -71,6 +73,14 @@ pub enum Spelling {
     Ignore,
 }
 
+/// What to make of `06`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Padded {
+    /// It is 6.
+    Numbers,
+}
+
 macro_rules! parsed_as_in_json {
     ($($choice:ty),*) => {$(
         impl FromStr for $choice {
@@ -82,7 +92,7 @@ macro_rules! parsed_as_in_json {
         }
     )*};
 }
-parsed_as_in_json!(Dates, Decimal, Spelling);
+parsed_as_in_json!(Dates, Decimal, Padded, Spelling);
 
 /// Whose words a refusal uses.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use crate::cells::gaps::{Gaps, ORIGIN};
 use crate::cells::labels::{folded, tidied};
+use crate::cells::limits;
 use crate::census::Census;
 use crate::error::{Place, Spot, listed, refused};
 use crate::formats::{Format, Skipped, many};
@@ -51,6 +52,8 @@ pub struct Table {
     interface: Interface,
     gaps: Gaps,
     skipped: OnceLock<Skipped>,
+    /// What to say of the first detection limit that the user has made a gap.
+    dropped_limit: OnceLock<String>,
     allowance: Allowance,
 }
 
@@ -113,6 +116,7 @@ impl Table {
             zones,
             declared,
             skipped: OnceLock::new(),
+            dropped_limit: OnceLock::new(),
             gaps: Gaps::new(&options),
             options,
             interface,
@@ -131,9 +135,11 @@ impl Table {
         self.names.iter().filter(|it| folded(&tidied(it)) == sought).exactly_one().map_or(name, |it| it)
     }
 
-    /// What to tell the user of any lines below the header that are no rows. Nothing until it has been read.
+    /// What to tell the user of any lines below the header that are no rows, and of detection limits that were made gaps.
+    /// Nothing until it has been read.
     pub fn passed_over(&self) -> Option<String> {
-        self.skipped.get()?.note()
+        let notes = self.skipped.get()?.note().into_iter().chain(self.dropped_limit.get().cloned());
+        notes.reduce(|one, other| format!("{one}\n{other}"))
     }
 
     /// What the user has said of it.
@@ -235,9 +241,13 @@ impl Table {
                 "{column} has ordered categories, which a formula would compare as text; give the table as a frame, or {declare}"
             )))
         } else if declared < Some(Declared::Categories) || !wanted.has(&[Use::Term]) {
-            if in_many(many::Many::may_be_codes) && wanted.uses == [Use::Term] {
+            if in_many(many::Many::may_be_codes)
+                && wanted.uses == [Use::Term]
+                && self.options.padded.is_none()
+            {
                 return Err(refused(format!(
-                    "the folders' names give {column} leading zeros, so it may hold codes or numbers; drop the zeros, or {declare}"
+                    "the folders' names give {column} leading zeros, so it may hold codes or numbers; say {}, or {declare}",
+                    self.interface.option("padded", "numbers")
                 )));
             }
             Ok(Cow::Borrowed(wanted))
@@ -321,7 +331,16 @@ impl Table {
             let axis = axes.filter(|_| geographic).and_then(|axes| axes.iter().position(|&it| it == place));
             let degrees = axis.map(|axis| [Degrees::Longitude, Degrees::Latitude][axis]);
             let zone = self.zones[self.find(&census.wanted.name)?].as_deref();
-            Column { census, degrees, zone, setting: &setting }.meaning()
+            let is_a_place = request
+                .columns
+                .iter()
+                .any(|it| it.name == census.wanted.name && it.has(&[Use::Coordinate, Use::Time]));
+            let column = Column { census, degrees, is_a_place, zone, setting: &setting };
+            let meaning = column.meaning()?;
+            if let (Some(cell), Holds::Numbers { .. }) = (&census.dropped_limit, &meaning.0) {
+                self.dropped_limit.get_or_init(|| column.refusal(cell, limits::warning()).to_string());
+            }
+            Ok(meaning)
         };
         let (columns, conversions) = censuses.iter().enumerate().map(meaning).collect::<Result<_>>()?;
         let is_settled = self.gaps.has_origin || self.gaps.others_are_meant || request.of_new_sites;
@@ -386,9 +405,8 @@ pub struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    /// The census of a column, if that holds numbers.
-    pub(crate) fn of_numbers(&self, column: usize) -> Option<&Census<'_>> {
-        matches!(self.columns[column], Holds::Numbers { .. }).then(|| &self.censuses[column])
+    pub(crate) fn census(&self, column: usize) -> &Census<'_> {
+        &self.censuses[column]
     }
 
     /// The second pass. It hands over the wanted columns, a few thousand rows at a time.

@@ -50,6 +50,8 @@ pub struct Wanted {
     pub clock: Option<String>,
     /// For a time of new sites: whether the data's are dates.
     pub dated: Option<bool>,
+    /// Whether its cells decide its type, as a formula needs: dates are moments, and digits with leading zeros are labels.
+    pub typed: bool,
 }
 
 impl Wanted {

@@ -74,8 +74,10 @@ struct Described<'a> {
     categories: Option<Vec<String>>,
     /// Whether its doubles may have lost the last digits of integers.
     long: bool,
-    /// Whether they have lost leading zeros.
+    /// Whether its cells are all numbers, some with leading zeros.
     padded: bool,
+    /// Whether its moments are written as in `2024-01-31 05:06`.
+    iso: bool,
     /// Whether its labels are all dates.
     dated: bool,
     /// Whether its doubles are left out, because they are those that the client sent.
@@ -132,12 +134,11 @@ pub fn answer(
     });
     let reading = read.as_ref().map(|request| table.survey(request)).transpose()?;
     let mut columns = Vec::new();
-    for (nth, (wanted, holds)) in read
+    let surveyed = reading
         .iter()
-        .zip(&reading)
-        .flat_map(|(request, it)| request.columns.iter().zip(&it.columns))
-        .enumerate()
-    {
+        .flat_map(|it| it.columns.iter().enumerate().map(|(nth, holds)| (it.census(nth), holds)));
+    for (census, holds) in surveyed {
+        let wanted = &census.wanted;
         let storage = table.storage(&wanted.name)?;
         let are_own =
             table.is_frame() && storage == Storage::Rounded && matches!(holds, Holds::Numbers { .. });
@@ -147,8 +148,9 @@ pub fn answer(
         let (values, spelt_as) = levels.and_then(values).unzip();
         let dated = levels.is_some_and(|it| it.are_dates(&table.options));
         let categories = levels.map_or(Ok(None), |it| table.categories(place, &it.spellings))?;
-        let numbers = reading.as_ref().and_then(|it| it.of_numbers(nth));
-        let (long, padded) = numbers.map_or((false, false), |it| (it.has_long_serial, it.is_padded));
+        let long = census.has_long_serial && matches!(holds, Holds::Numbers { .. });
+        let padded = census.padded.is_some() && census.words == 0;
+        let iso = matches!(holds, Holds::Moments { .. }) && !census.calendar.is_beyond_iso;
         let declared = table.declared[place];
         columns.push(Described {
             holds,
@@ -157,6 +159,7 @@ pub fn answer(
             categories,
             long,
             padded,
+            iso,
             dated,
             unchanged,
             values,

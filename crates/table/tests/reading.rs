@@ -396,3 +396,31 @@ fn a_last_row_of_means_with_fewer_decimals_is_found_and_its_rows_pass() {
     let found = (0..1000).filter(is_found).count();
     assert!(found > 900, "{found}");
 }
+
+#[test]
+fn a_zero_byte_is_refused_wherever_it_is_but_in_utf_16() {
+    let rows = "1,2,ok\n".repeat(30_000);
+    let read = |bytes: Vec<u8>| read(bytes, &[("c", Use::Number)], Options::default());
+    for (text, words) in [
+        (format!("\0\0x,c,note\n{rows}"), "a zero byte in its first line"),
+        (format!("x,c,note\n\0\x001,2,ok\n{rows}"), "line 2 has a zero byte"),
+        (format!("x,c,note\n{rows}1,2,o\0k\n"), "line 30002 has a zero byte"),
+        (format!("x,c,note\n{rows}# a\0\n"), "line 30002 has a zero byte"),
+        (format!("x,c,note\n{rows}{}", "\0".repeat(17 << 20)), "the file has a zero byte"),
+    ] {
+        assert_refused(read(gzipped(text.as_bytes())), words);
+    }
+    let wide = "\u{feff}x,c\n1,2\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    assert_eq!(read(wide).unwrap()[0].1, [2.0]);
+}
+
+#[test]
+fn a_spreadsheets_error_in_the_first_column_is_no_comment() {
+    for error in ["#DIV/0!", "#VALUE!", "#NAME?", "#WERT!"] {
+        let text = format!("c,x,note\n1,2,a\n{error},3,b\n{error},{error},c\n");
+        let read = |name, options| read(text.clone(), &[(name, Use::Number)], options);
+        assert_refused(read("c", Options::default()), "is not a number; mend the spreadsheet's formula");
+        let as_gaps = Options { missing: vec![error.into()], ..Options::default() };
+        assert_eq!(read("x", as_gaps).unwrap()[0].1.len(), 3);
+    }
+}

@@ -90,6 +90,11 @@ pub enum DataError {
         "the file or its gzip stream is damaged or cut short at row {row} ({cause}); compress or copy the file again"
     )]
     Damaged { row: usize, cause: String },
+    #[error(
+        "row {row} has a zero byte, which is no text. The file is damaged, as by a power cut or an unfinished download, and \
+         may have lost rows; copy or export it again"
+    )]
+    ZeroByte { row: usize },
 }
 
 /// What is wrong with one cell.
@@ -100,6 +105,11 @@ pub enum CellProblem {
     Missing,
     #[error("is not a number; write it like 1.5 or -2e-3, or remove the row")]
     NotANumber,
+    #[error(
+        "is a detection limit; such rows are needed, since a map without them is biased. Write a number in each such cell: \
+         0.7 times the limit for a value below it, and the limit itself for one above"
+    )]
+    DetectionLimit,
     #[error("is infinite or too large to compute with; correct it, or rescale the column")]
     TooLarge,
     #[error("is too close to zero to measure distances with; round it to 0, or rescale the coordinates")]

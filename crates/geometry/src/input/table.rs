@@ -119,7 +119,15 @@ impl<'a> Table<'a> {
             return Err(DataError::TooManyRows);
         }
         let (found, expected) = (self.record.len(), self.header.len());
-        if found == expected { Ok(true) } else { Err(DataError::Ragged { row: self.row, found, expected }) }
+        if found == expected {
+            return Ok(true);
+        }
+        Err(self.zero_byte().unwrap_or(DataError::Ragged { row: self.row, found, expected }))
+    }
+
+    /// The refusal of the current row, if it has a zero byte. A stored dataset may have one, so only uploads ask for each row.
+    pub fn zero_byte(&self) -> Option<DataError> {
+        self.record.joined().contains(&0).then_some(DataError::ZeroByte { row: self.row })
     }
 
     /// A cell of the current row, without the spaces around it.
@@ -155,6 +163,9 @@ impl<'a> Table<'a> {
                 None => return Ok(number),
                 Some(problem) => problem,
             },
+            Err(_) if text.starts_with(['<', '>', '\u{2264}', '\u{2265}']) && !text.ends_with('>') => {
+                CellProblem::DetectionLimit
+            }
             Err(_) => CellProblem::NotANumber,
         };
         Err(self.refusal(column, problem))
@@ -163,7 +174,7 @@ impl<'a> Table<'a> {
     /// Says what is wrong with a cell of the current row.
     pub(crate) fn refusal(&self, column: usize, problem: CellProblem) -> DataError {
         let (text, column) = (excerpt(&self.text(column)), self.header[column].clone());
-        DataError::Cell { row: self.row, column, text, problem }
+        self.zero_byte().unwrap_or(DataError::Cell { row: self.row, column, text, problem })
     }
 
     fn read(&mut self) -> Result<bool, DataError> {

@@ -394,7 +394,11 @@ fn check_rows(
 ) -> Result<(Checked, Doubts), api::Error> {
     let mut screen = is_screened.then(table::Screen::default);
     geometry::Table::check_header(source.text(0)).map_err(api::invalid)?;
+    let mut zero_byte = None;
     let checked = geometry::Dataset::check_each(source, |[x, y, _], numbers, table| {
+        if zero_byte.is_none() && numbers.contains(&None) {
+            zero_byte = table.zero_byte();
+        }
         if let Some(screen) = &mut screen {
             let cells =
                 numbers.iter().enumerate().map(|(column, number)| number.ok_or_else(|| table.text(column)));
@@ -404,7 +408,7 @@ fn check_rows(
             typing.add(table.header(), numbers);
         }
     });
-    let checked = checked.map_err(api::invalid)?;
+    let checked = zero_byte.map_or(checked, Err).map_err(api::invalid)?;
     let doubts =
         screen.map_or(Ok(Doubts::new()), |screen| screen.finish(&checked.axes)).map_err(api::invalid)?;
     Ok((checked, doubts))

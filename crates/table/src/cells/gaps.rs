@@ -10,7 +10,7 @@ const AMONG_NUMBERS: [&str; 10] =
 /// As programs write them, these are gaps among labels too. `Nan` is a province.
 const AMONG_LABELS: [&str; 4] = ["NaN", "nan", "NaT", "NULL"];
 /// In any case, these may be gaps or labels.
-const DOUBTFUL: [&str; 16] = [
+const DOUBTFUL: [&str; 14] = [
     "null",
     "missing",
     "not available",
@@ -25,14 +25,21 @@ const DOUBTFUL: [&str; 16] = [
     ".",
     "-999",
     "-9999",
-    "#value!",
-    "#ref!",
 ];
 /// How [`Options::missing`] names the sites at 0,0.
 pub const ORIGIN: &str = "0/0";
 
 fn is_among(words: &[&str], text: &str) -> bool {
     words.iter().any(|word| text.eq_ignore_ascii_case(word))
+}
+
+/// Whether a cell is what a spreadsheet shows in place of a result, such as `#DIV/0!`, `#NAME?` or `#N/A`.
+pub fn is_spreadsheet_error(text: &str) -> bool {
+    let name = text.strip_prefix('#').and_then(|rest| rest.strip_suffix(['!', '?']));
+    let is_word = |name: &str| {
+        name.starts_with(char::is_alphabetic) && name.chars().all(|it| it.is_alphanumeric() || it == '/')
+    };
+    name.is_some_and(is_word) || text.starts_with('#') && is_among(&ANYWHERE, text)
 }
 
 /// The usual words for gaps, and those that the user has named.
@@ -61,7 +68,7 @@ impl Gaps {
         self.numbers.iter().any(|&code| crate::codes::is_written_for(number, code))
     }
 
-    fn is_named(&self, text: &str) -> bool {
+    pub fn is_named(&self, text: &str) -> bool {
         self.words.iter().any(|word| word == text)
     }
 
@@ -76,6 +83,6 @@ impl Gaps {
     }
 
     pub fn is_doubtful_label(&self, text: &str) -> bool {
-        !self.others_are_meant && (is_among(&DOUBTFUL, text) || text == "na")
+        !self.others_are_meant && (is_among(&DOUBTFUL, text) || text == "na" || is_spreadsheet_error(text))
     }
 }

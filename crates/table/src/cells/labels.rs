@@ -8,7 +8,7 @@ use super::numbers::are_digits;
 
 /// Characters that nobody sees, and that copying leaves behind.
 fn is_invisible(letter: char) -> bool {
-    matches!(letter, '\0' | '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2060}' | '\u{feff}')
+    matches!(letter, '\u{ad}' | '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2060}' | '\u{feff}')
 }
 
 #[inline]

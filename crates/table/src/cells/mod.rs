@@ -2,5 +2,6 @@
 
 pub mod gaps;
 pub mod labels;
+pub mod limits;
 pub mod moments;
 pub mod numbers;

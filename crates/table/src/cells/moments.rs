@@ -71,6 +71,13 @@ pub fn is_bare_date(text: &str, order: Dates) -> bool {
     rest.date(order, true).is_some() && rest.0.is_empty()
 }
 
+/// Whether the parts of a date are where `2024-01-31 05:06` has them, so that its text can be taken apart alike.
+pub fn is_laid_out_as_iso(text: &str) -> bool {
+    let marks = [(4, b'-'), (7, b'-'), (13, b':')];
+    let has_mark = |&(place, mark): &(usize, u8)| text.as_bytes().get(place) == Some(&mark);
+    marks[..if text.len() == 10 { 2 } else { 3 }].iter().all(has_mark) && !text.ends_with(['m', 'M'])
+}
+
 /// A number whose digits are those of a date, from `202301` and `2023031` to `20230131235959`.
 pub fn of_digits(number: f64) -> Option<Moment> {
     if !(1e5..1e14).contains(&number) || number.fract() != 0.0 {

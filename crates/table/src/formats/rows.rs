@@ -6,6 +6,7 @@ use super::header::{Header, is_datum};
 use super::skipped::Skipped;
 use super::top::names_a_length;
 use super::totals::Totals;
+use crate::cells::gaps::is_spreadsheet_error;
 use crate::cells::labels::trimmed;
 use crate::error::{Place, refused};
 use crate::{Error, Result};
@@ -102,11 +103,11 @@ impl<'a> Rows<'a> {
         let mut cells = record.iter().map(trimmed);
         let opening = cells.by_ref().take(self.margin + 1).find(|cell| !cell.is_empty()).unwrap_or("");
         let is_lone = cells.all(str::is_empty);
-        // `#N/A` is a cell like any other, and `#3` is left to the openings.
+        // `#DIV/0!` is a cell like any other, and `#3` is left to the openings.
         let is_marked = opening.starts_with("//")
-            || opening
-                .strip_prefix('#')
-                .is_some_and(|rest| !rest.starts_with(|it: char| it.is_ascii_digit()) && rest != "N/A");
+            || opening.strip_prefix('#').is_some_and(|rest| {
+                !rest.starts_with(|it: char| it.is_ascii_digit()) && !is_spreadsheet_error(opening)
+            });
         let has_no_data = || record.len() < self.named || !record.iter().any(is_datum);
         if is_lone && (opening.is_empty() || opening == &END[1..]) {
             if record.len() > 1 {

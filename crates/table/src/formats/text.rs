@@ -60,12 +60,19 @@ pub fn open(
     } else if start.len() == START_BYTES {
         start.truncate(start.iter().rposition(|&byte| byte == b'\n').unwrap_or(START_BYTES));
     }
+    // UTF-16 without its mark has a zero in every line.
+    if start.split(|&byte| byte == b'\n').next().is_some_and(|line| line.contains(&0)) {
+        let encoding = interface.name_the_encoding(options);
+        return Err(refused(format!(
+            "the file has a zero byte in its first line, so it is damaged, or no table, or {encoding}"
+        )));
+    } else if let Some(zero) = start.iter().position(|&byte| byte == 0) {
+        return Err(torn(Some(start[..zero].split(|&byte| byte == b'\n').count() as u64)));
+    }
     let header = header::find(&String::from_utf8_lossy(&start), expected)?;
     let header = header
         .ok_or_else(|| refused("the file is empty; it needs a header, then one row for each measurement"))?;
-    if start.split(|&byte| byte == b'\n').next().is_some_and(|line| line.contains(&0)) {
-        return Err(refused(format!("the file is no table, or {}", interface.name_the_encoding(options))));
-    } else if header.names.len() > MOST_COLUMNS || start.len() == START_BYTES {
+    if header.names.len() > MOST_COLUMNS || start.len() == START_BYTES {
         return Err(refused(format!(
             "the header has more than {MOST_COLUMNS} columns or {START_BYTES} bytes; drop those that the model does not use"
         )));
@@ -90,10 +97,21 @@ fn damaged(place: Option<Place>, cause: io::Error) -> Error {
     })
 }
 
+/// After a power cut or an unfinished download, zero bytes stand in place of whole rows.
+fn torn(line: Option<u64>) -> Error {
+    let place = line.map_or("the file".into(), |line| format!("line {line}"));
+    refused(format!(
+        "{place} has a zero byte, which is no text. The file is damaged, as by a power cut or an unfinished download, \
+         and may have lost rows; copy or export it again"
+    ))
+}
+
 /// A file's text in UTF-8, with `\n` at the end of each line, so that lines can be counted.
 struct Lines<'a> {
     text: Box<dyn Read + 'a>,
     after_return: bool,
+    /// Whether it has had a zero byte, perhaps beyond the row that is being read.
+    has_zero: bool,
     /// How many more bytes the file may have, and the row that is being read.
     left: u64,
     left_in_row: u64,
@@ -103,7 +121,7 @@ impl<'a> Lines<'a> {
     fn new(bytes: &'a mut dyn Read, encoding: &'static Encoding, packed: &Packed) -> Self {
         let mut decoder = DecodeReaderBytesBuilder::new();
         let text = Box::new(decoder.encoding(Some(encoding)).bom_override(true).strip_bom(true).build(bytes));
-        Self { text, after_return: false, left: packed.most_bytes(), left_in_row: u64::MAX }
+        Self { text, after_return: false, has_zero: false, left: packed.most_bytes(), left_in_row: u64::MAX }
     }
 
     fn begin_row(&mut self) {
@@ -112,6 +130,7 @@ impl<'a> Lines<'a> {
 
     fn excess(&self) -> Option<Error> {
         match (self.left, self.left_in_row) {
+            (0, _) | (_, 0) if self.has_zero => Some(torn(None)),
             (0, _) => Some(refused(
                 "the file unpacks to more than 4 GiB, and to over 100 times its size; unpack it",
             )),
@@ -130,6 +149,7 @@ impl Read for Lines<'_> {
                 return Err(io::Error::other(excess));
             }
             let count = self.text.read(buffer)?;
+            self.has_zero |= buffer[..count].contains(&0);
             self.left = self.left.saturating_sub(count as u64);
             self.left_in_row = self.left_in_row.saturating_sub(count as u64);
             if count == 0 || !self.after_return && !buffer[..count].contains(&b'\r') {
@@ -177,6 +197,9 @@ impl Text {
                 })?;
                 if !has_more {
                     return rows.finish().and_then(|skipped| sink(part).map(|()| skipped));
+                }
+                if reader.get_ref().get_ref().0.has_zero && record.as_slice().contains('\0') {
+                    return Err(torn(record.position().map(csv::Position::line)));
                 }
                 let Some(place) = rows.admit(&record, reader.position().line() as usize - 1)? else {
                     continue;

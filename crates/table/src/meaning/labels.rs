@@ -100,8 +100,11 @@ impl Column<'_> {
     fn without_gaps(&self) -> Result<Vec<(usize, Sighting)>> {
         let (census, gaps) = (self.census, self.setting.gaps);
         let is_untyped = census.storage != Storage::Text;
-        let is_numbered =
-            is_untyped && census.wanted.has(&[Use::Replicate]) && census.numbers > 0 && census.word.is_none();
+        let is_numbered = census.wanted.typed && self.has_codes()
+            || is_untyped
+                && census.wanted.has(&[Use::Replicate])
+                && census.numbers > 0
+                && census.word.is_none();
         let is_gap = |text: &str| gaps.among_labels(text) || is_numbered && gaps.among_numbers(text);
         let mut labels =
             Vec::from_iter(self.sightings().enumerate().filter(|(_, label)| !is_gap(&label.text)));
@@ -149,6 +152,7 @@ impl Column<'_> {
         if labels.iter().filter_map(number).count() > FEW
             && let Some(word) = labels.iter().find(|label| number(label).is_none())
         {
+            self.refuse_detection_limit()?;
             return Err(
                 self.refusal(word, format!("is not a number, as other cells are; correct it{declare}"))
             );

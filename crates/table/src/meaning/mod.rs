@@ -2,6 +2,7 @@
 
 mod labels;
 mod times;
+mod types;
 
 use std::fmt::Display;
 
@@ -9,8 +10,8 @@ use itertools::Itertools;
 use serde::Serialize;
 
 pub use self::labels::Labels;
-use crate::cells::gaps::Gaps;
-use crate::cells::moments;
+use crate::cells::gaps::{Gaps, is_spreadsheet_error};
+use crate::cells::{limits, moments};
 use crate::census::{Census, Content};
 use crate::error::{Sighting, refused};
 use crate::part::{Cell, Part};
@@ -98,6 +99,8 @@ pub(crate) struct Setting<'a> {
 pub(crate) struct Column<'a> {
     pub census: &'a Census<'a>,
     pub degrees: Option<Degrees>,
+    /// Whether the request also has it as a coordinate or a time.
+    pub is_a_place: bool,
     /// See [`Clock::zone`].
     pub zone: Option<&'a str>,
     pub setting: &'a Setting<'a>,
@@ -109,7 +112,16 @@ impl Column<'_> {
     pub fn meaning(&self) -> Result<Meaning> {
         let Census { wanted, storage, numbers, .. } = self.census;
         let has_numbers = *storage != Storage::Text && *numbers > 0;
-        if wanted.has(&[Use::Verbatim]) {
+        let is_measured = wanted.has(&[Use::Time, Use::Number, Use::Noise, Use::Coordinate]);
+        if wanted.has(&[Use::Term]) && !is_measured {
+            self.refuse_codes_as_a_term()?;
+        }
+        if wanted.typed
+            && !is_measured
+            && let Some(meaning) = self.by_its_cells()?
+        {
+            Ok(meaning)
+        } else if wanted.has(&[Use::Verbatim]) {
             Ok(self.verbatim())
         } else if wanted.has(&[Use::Evident]) {
             self.evident()
@@ -125,7 +137,7 @@ impl Column<'_> {
         }
     }
 
-    fn refusal(&self, at: &Sighting, reason: impl Display) -> Error {
+    pub fn refusal(&self, at: &Sighting, reason: impl Display) -> Error {
         let interface = self.setting.interface;
         let (column, cell) = (interface.column(&self.census.wanted.name), interface.cell(&at.text));
         refused(format!("{}, column {column}: {cell} {reason}", at.place))
@@ -147,15 +159,18 @@ impl Column<'_> {
 
     fn numbers(&self) -> Result<Meaning> {
         let (census, setting) = (self.census, self.setting);
+        self.refuse_detection_limit()?;
         if let Some(word) = census.word.as_ref().filter(|_| census.numbers == 0 && !setting.of_new_sites) {
             let needs =
                 "a model needs numeric coordinates, one numeric response, and numeric noise or weights";
             return Err(self.refusal(word, format!("is not a number, and nor is any other cell; {needs}")));
         } else if let Some(word) = &census.word {
             let (option, declare) = (self.option("missing", &word.text), self.or_declare());
-            let advice = format!(
-                "write it like 1.5 or -2e-3, remove the row, or make it a gap with {option}{declare}"
-            );
+            let mend = match is_spreadsheet_error(&word.text) {
+                true => "mend the spreadsheet's formula that gave this error",
+                false => "write it like 1.5 or -2e-3",
+            };
+            let advice = format!("{mend}, remove the row, or make it a gap with {option}{declare}");
             return Err(self.refusal(word, format!("is not a number; {advice}")));
         }
         let mark = self.mark()?;
@@ -208,6 +223,16 @@ impl Column<'_> {
             ));
         }
         Ok((Holds::Numbers { whole: census.are_whole }, Conversion::Numbers(mark)))
+    }
+
+    fn refuse_detection_limit(&self) -> Result<()> {
+        let Some(cell) = &self.census.limit else { return Ok(()) };
+        let reason = limits::reason(&cell.text, &self.option("missing", &cell.text));
+        let as_classes = match self.or_declare().strip_prefix(", or ") {
+            Some(declare) => format!(". If the cells are classes, {declare}"),
+            None => String::new(),
+        };
+        Err(self.refusal(cell, reason + &as_classes))
     }
 
     fn mark(&self) -> Result<Decimal> {

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use api::{Error, invalid};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use table::{Allowance, Dates, Decimal, Holds, Interface, Levels, Request, Source, Spelling, Storage, Table};
+use table::{
+    Allowance, Dates, Decimal, Holds, Interface, Levels, Padded, Request, Source, Spelling, Storage, Table,
+};
 
 use self::walk::Closed;
 pub use self::walk::files_named_by;
@@ -44,6 +46,11 @@ pub struct FileOptions {
     /// Whether labels such as `Urban` and `urban` are two or one
     #[arg(long = "spelling", value_name = "keep|ignore")]
     spelling: Option<Spelling>,
+
+    /// Takes a covariate's digits with leading zeros, such as 06, for numbers
+    #[arg(long, value_name = "numbers")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    padded: Option<Padded>,
 }
 
 impl FileOptions {
@@ -66,6 +73,7 @@ impl FileOptions {
             decimal: self.decimal.or(earlier.decimal),
             table: self.table.or(earlier.table),
             spelling: self.spelling.or(earlier.spelling),
+            padded: self.padded.or(earlier.padded),
         }
     }
 }
@@ -79,8 +87,8 @@ pub struct File {
 impl File {
     /// Of a file, a folder or a glob. The names that are `expected` help to find its header.
     pub fn open(path: &Path, expected: &[String], options: &FileOptions) -> Result<Self, Error> {
-        let FileOptions { missing, encoding, dates, decimal, table, spelling } = options.clone();
-        let options = table::Options { missing, encoding, dates, decimal, table, spelling };
+        let FileOptions { missing, encoding, dates, decimal, table, spelling, padded } = options.clone();
+        let options = table::Options { missing, encoding, dates, decimal, table, spelling, padded };
         let (source, table) = match files_named_by(path)? {
             None => {
                 let source = open(path)?;
