@@ -9,9 +9,6 @@ Each comes from reading or from one sighting, by independent testing or review o
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
 | A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
 | Under a quadratic trend, three faulty sensors of 24 can get sound ones flagged | [measured](bugs/faulty-mountain-station.md) |
-| Python's `day.eq("2024-03-09")` misses a file's 03/09/2024 in silence | seen |
-| A grid with holes had its unnamed row of means fitted, in 6 of 40 | seen |
-| `C(state, Treatment("06"))` lets a bare `ValueError` out, and `isin` is refused on hours without a leading zero | seen |
 | R withholds the p-value of stations under `network` even if the static and the effects' variances are fixed at 0 | seen |
 | `plan` accepts over 100 million sites, though uploads stop there | seen once |
 | `restore b --dir b` writes into the backup | seen once |

@@ -18,4 +18,4 @@
 
 Independent testing of these fixes found that they took too much for text, and refused some sound dates. The cases `python_takes_a_flag_beside_labels_of_digits_for_text`, `python_refuses_formulas_that_pad_their_own_codes`, `sound_dates_are_newly_refused_as_text` and `r_ranks_codes_without_their_zeros` now pass too.
 
-**Still open:** `r_drops_named_levels_with_zeros_after_cholla_read`. `cholla_read()` sees no formula. Leaving padded columns as text would break scripts that compute with hours or months such as `07`, so that was not tried.
+`r_drops_named_levels_with_zeros_after_cholla_read` stayed open until [the column decided its type](../decisions/column-types.md), which also removed `codes.py`.

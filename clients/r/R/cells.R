@@ -1,8 +1,8 @@
 # Columns as the types of R. The cluster decides what their cells mean, by the rules of docs/data.md.
 
 # A column is used as a "number", as "noise", as a "coordinate", as a "time", as a "term" by itself, as an "operand" of an expression, or for its labels: as a
-# "factor", as one whose "levels" the formula may name as numbers, as the "replicate", or as "text" within an expression.
-LABELS <- c("factor", "levels", "replicate", "text")
+# "factor", as one whose "levels" the formula may name as numbers, as the "replicate", as a "group" of rows, or as "text" within an expression.
+LABELS <- c("factor", "levels", "replicate", "group", "text")
 MAKES_LABELS <- c("factor", "as.factor", "ordered", "as.ordered", "as.character", "interaction", "joint_label", "paste", "paste0")
 
 # The uses of the names in an expression, as a named vector.
@@ -15,7 +15,7 @@ uses_in <- function(expression, use) {
   if (identical(c(callee, use), c("cbind", "number"))) return(unlist(lapply(arguments, uses_in, use)))
   is_plain <- length(arguments) == 1 || !callee %in% c("factor", "ordered")
   is_whole_term <- use %in% c("term", "replicate", "factor")
-  inner <- if (!callee %in% MAKES_LABELS) "operand" else if (!is_plain) "levels" else if (is_whole_term) "factor" else "text"
+  inner <- if (!callee %in% MAKES_LABELS) "operand" else if (!is_plain) "levels" else if (is_whole_term) "factor" else if (use == "group") use else "text"
   unlist(lapply(arguments, uses_in, inner))
 }
 
@@ -26,30 +26,51 @@ uses_of_terms <- function(formula, data, use) {
 }
 
 uses_of_marks <- function(marks) {
-  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, effects = , nugget_by = "text", role)), marks, names(marks))))
+  unlist(unname(Map(function(mark, role) uses_in(mark[[2]], switch(role, effects = , nugget_by = "group", role)), marks, names(marks))))
 }
 
-# The data, with numbers, moments or labels in the columns that are used.
-read_data <- function(data, uses, ..., formulas = list()) {
-  wanted <- wanted_of_data(uses)
-  dated <- character()
-  read <- read_columns(data, wanted, ..., finish = function(column, found, name) {
+# The data, with numbers, moments or labels in the columns that are used. The cells of the `typed` ones decide their type.
+read_data <- function(data, uses, ..., typed = NULL) {
+  wanted <- wanted_of_data(uses, typed)
+  read_columns(data, wanted, ..., finish = function(column, found, name) {
     own <- wanted[[name]]$uses
-    has_padded_levels <- "levels" %in% own && identical(found[["spelt_as"]], "numbers") && any(grepl(PADDED, found$spellings))
-    if ((isTRUE(found[["padded"]]) && "operand" %in% own || has_padded_levels && found$storage == "untyped") && needs_its_zeros(name, own, formulas, data)) {
-      return(read_data(data[name], stats::setNames("text", name))[[1]])
+    if (name %in% typed && identical(found$holds, "moments") && !identical(own, "time")) {
+      column <- as_read_dates(column, length(found$offsets) > 0, isTRUE(found$iso))
     }
-    if ("operand" %in% own) refuse_several_offsets(column, name)
-    if ("operand" %in% own && is.character(column) && isTRUE(found[["dated"]])) dated <<- c(dated, name)
+    if (name %in% typed) refuse_several_offsets(column, name)
     as_declared(of_data(column, found, own), found, own, name)
   })
-  with_meant_dates(read, dated, formulas)
 }
 
-wanted_of_data <- function(uses) {
+wanted_of_data <- function(uses, typed = NULL) {
   wanted <- lapply(split(unname(uses), factor(names(uses), unique(names(uses)))), unique)
-  # Dates that are a term or a label too stay text, so that they mean there what they always do.
-  lapply(wanted, function(uses) list(uses = if (length(uses) > 1) setdiff(uses, "time") else uses))
+  # Dates that are a term or a label too are not read as times, so that they mean there what they always do.
+  want <- function(uses, name) list(uses = if (length(uses) > 1) setdiff(uses, "time") else uses, typed = if (name %in% typed) TRUE)
+  Map(want, wanted, names(wanted))
+}
+
+# The columns that expressions compute with. The value is a measurement, however it is written.
+typed_columns <- function(uses, formula) {
+  value <- all.vars(formula[[2]])
+  setdiff(names(uses)[uses %in% c("operand", "text")], if (length(value) == 1) value)
+}
+
+# For a refusal of a formula, the types of its `columns` that its author may not have expected.
+type_notes <- function(columns) {
+  dates <- "; `%s` holds dates, whose parts format(%1$s, \"%%m\") gives, or their text with reading = list(dates = \"none\")"
+  codes <- "; `%s` has leading zeros, so it is text: write as.numeric(%1$s), or say reading = list(padded = \"numbers\")"
+  paste(c(sprintf(dates, names(Filter(is_read_dates, columns))), sprintf(codes, names(Filter(is_codes, columns)))), collapse = "")
+}
+
+# Refuses a variable of a formula that makes gaps of detection limits, as as.numeric() does.
+refuse_dropped_limits <- function(variable, data, outside) {
+  columns <- as.list(data)[intersect(all.vars(variable), names(data))]
+  for (name in if (is.call(variable)) names(Filter(is_spelt_out, columns))) {
+    is_limit <- grepl("^ *(<|>|\u2264|\u2265).*[^>]$", as_utf8(columns[[name]])) & stats::complete.cases(data[names(columns)])
+    found <- if (any(is_limit)) value_of(variable, list(data = data, env = outside))
+    advice <- "is a detection limit, and a map without such rows is biased; write a number there, such as 0.7 times a lower limit"
+    if (length(found) == nrow(data)) refuse_cell(columns[[name]], name, is_limit & is.na(found), advice)
+  }
 }
 
 # New sites likewise. `learnt` has the different cells of each column of the data that they need.
@@ -75,13 +96,15 @@ wanted_of_new_sites <- function(data, uses, learnt) {
 read_evident <- function(data, names, ...) {
   names <- Filter(function(name) inherits(data[[name]], c("cholla_unread", "cholla_cells")), names)
   read_columns(data, wanted_as_evident(names), ..., finish = function(column, found, name) {
+    if (found$holds == "moments") return(as_read_dates(column, length(found$offsets) > 0, isTRUE(found$iso)))
+    if (has_codes(found) && !isTRUE(found$verbatim)) return(as_codes(column))
     if (isTRUE(found$verbatim)) return(as_declared(as_cells(replace(column, column == "", NA)), found, "evident", name))
     if (found$storage == "untyped" && identical(found$spelt_as, "truths")) return(values_of(found))
     as_declared(if (found$holds == "numbers" && found$storage == "exact") like(column, 0L) else column, found, "evident", name)
   })
 }
 
-wanted_as_evident <- function(names) lapply(stats::setNames(nm = names), function(name) list(uses = "evident"))
+wanted_as_evident <- function(names) lapply(stats::setNames(nm = names), function(name) list(uses = "evident", typed = TRUE))
 
 # The date and the time of day may be two columns.
 parts_of <- function(name, data) if (name %in% names(data)) name else strsplit(name, ",", fixed = TRUE)[[1]]
@@ -96,22 +119,28 @@ read_columns <- function(data, wanted, ..., finish) {
     parts <- parts_of(name, data)
     data[[parts[1]]] <- column <- of_integer64(data[[parts[1]]], all(uses %in% LABELS))
     is_text <- is.factor(column) || is.character(column)
-    is_open <- is.numeric(column) || inherits(column, c("cholla_unread", "cholla_cells")) || is_text && !all(uses == "operand")
+    is_cells <- inherits(column, c("cholla_unread", "cholla_cells"))
+    typed <- if (isTRUE(wanted[[name]]$typed) && (is_cells || is.character(column))) TRUE
+    # A frame's text that a formula computes with stays as it is, unless it holds dates.
+    if (isTRUE(typed) && !is_cells && all(uses == "operand")) uses <- "verbatim"
+    is_open <- is.numeric(column) || is_cells || is_text && !all(uses == "operand")
     if (length(parts) == 1 && !(is_open && length(column) == nrow(data))) next
     is_ordered <- name %in% attr(column, "file")$ordered && "operand" %in% uses
     if (is_ordered || is.factor(column) && any(uses %in% c("term", "operand"))) uses <- "factor"
-    asked[[name]] <- as_asked(parts, uses, wanted[[name]]$dated)
+    asked[[name]] <- as_asked(parts, uses, wanted[[name]]$dated, typed)
   }
   found <- stats::setNames(ask_columns(data, asked, ...), names(asked))
   for (name in names(wanted)) data[[name]] <- finish(as_received(found[[name]], data[[name]]), found[[name]], name)
   data
 }
 
-as_asked <- function(parts, uses, dated) list(name = parts[1], clock = if (length(parts) > 1) parts[2], uses = I(uses), dated = dated)
+as_asked <- function(parts, uses, dated, typed = NULL) {
+  list(name = parts[1], clock = if (length(parts) > 1) parts[2], uses = I(replace(uses, uses == "group", "factor")), dated = dated, typed = typed)
+}
 
 # What `read_columns` will ask of a file that has this `header`.
 foreseen <- function(header, wanted, ...) {
-  asked <- Map(function(name, it) as_asked(parts_of(name, header), it$uses, it$dated), names(wanted), wanted)
+  asked <- Map(function(name, it) as_asked(parts_of(name, header), it$uses, it$dated, it$typed), names(wanted), wanted)
   as_read(Filter(function(it) all(c(it$name, it$clock) %in% names(header)), asked), ...)
 }
 
@@ -119,6 +148,7 @@ foreseen <- function(header, wanted, ...) {
 as_received <- function(found, native) {
   if (is.null(found$numbers)) return(native)
   if (found$holds == "moments") return(.POSIXct(found$numbers, zone_as_written(found)))
+  if (isTRUE(found$verbatim) && is.character(native) && !inherits(native, c("cholla_unread", "cholla_cells"))) return(native)
   if (is.numeric(native)) return(`is.na<-`(native, which(is.na(found$numbers) & !is.na(native))))
   if (found$holds == "numbers") return(found$numbers)
   labels <- if (found$storage == "text" && !is_unread(native)) native[as.integer(found$rows)] else from_utf8(found$spellings)
@@ -136,10 +166,12 @@ learn_columns <- function(data, uses) {
   learn <- function(name) {
     column <- data[[name]]
     has_labels <- is.null(dim(column)) && (is.character(column) || is.factor(column) || any(uses[names(uses) == name] %in% LABELS))
-    if (has_labels) unique(column[!is.na(column)]) else utils::head(column, 0)
+    if (has_labels) column[!is.na(column) & !duplicated(column)] else utils::head(column, 0)
   }
   lapply(stats::setNames(nm = intersect(names(uses), names(data))), learn)
 }
+
+has_codes <- function(found) isTRUE(found[["padded"]]) && found$holds == "labels" && found$storage == "untyped"
 
 of_data <- function(column, found, uses) {
   if (!is.character(column)) {
@@ -147,6 +179,7 @@ of_data <- function(column, found, uses) {
     return(if (any(uses %in% LABELS) && !"operand" %in% uses) column else widened(column))
   }
   if (is.null(found) || found$storage == "text") return(column)
+  if (has_codes(found) && any(c("operand", "levels") %in% uses)) return(as_codes(column))
   if (any(found$spelt_as %in% c("truths", "integers", if ("levels" %in% uses || found$are_numbers) "numbers"))) {
     return(with_all_digits(values_of(found)))
   }
@@ -181,8 +214,8 @@ of_new_sites <- function(column, found, name, uses, learnt) {
   }
   if (is.logical(learnt) && is.numeric(column) && all(column %in% c(0, 1, NA))) column <- column == 1
   if (!is_factor && !has_text) return(like(in_units_of(learnt, column, name), learnt))
-  if (has_text && all(c("time", "operand") %in% uses)) check_same_clock(column, learnt, name)
-  places <- match_labels(column, learnt, may_be_new = !is_factor && "text" %in% uses)
+  if (is.character(learnt) && is.character(column) && "operand" %in% uses) refuse_other_spelling(column, learnt, name)
+  places <- match_labels(column, learnt, may_be_new = !is_factor && any(c("group", "text") %in% uses))
   is_unknown <- is.na(places) & !is.na(column)
   if (!any(is_unknown)) return(learnt[places])
   # An expression may well make something of a new label, unless it could be taking a factor's codes.
@@ -190,7 +223,8 @@ of_new_sites <- function(column, found, name, uses, learnt) {
     if (!has_text) return(if (inherits(learnt, "POSIXt")) in_units_of(learnt, column, name) else as.character(column))
     if (identical(found$storage, "untyped")) refuse_other_zeros(column, name, is_unknown, learnt)
     text <- if (inherits(column, "POSIXt") && "time" %in% uses) with_offsets(column) else as.character(column)
-    return(ifelse(is.na(places), text, as.character(learnt)[places]))
+    text <- ifelse(is.na(places), text, as.character(learnt)[places])
+    return(if (is_codes(learnt)) as_codes(text) else text)
   }
   if ("replicate" %in% uses) refuse_cell(column, name, is_unknown, "is unknown, for the data has no replicate of that name")
   refuse_cell(column, name, is_unknown, "is a new level, not among those of the data (", toString(utils::head(learnt, 101)), ")")
@@ -206,9 +240,9 @@ in_zone_of <- function(learnt, moments, found, name) {
 in_units_of <- function(learnt, column, name) {
   kind <- intersect(class(learnt), c("Date", "POSIXct", "difftime", "units"))[1]
   if (is.na(kind) || kind == "units" && !inherits(column, kind)) return(column)
-  if (inherits(learnt, "cholla_moments") && inherits(column, "Date")) column <- as_times(column, name, TRUE, zone_of(learnt))
+  if (is_read_dates(learnt) && kind == "POSIXct" && is_dates(column)) column <- as_times(column, name, TRUE, zone_of(learnt))
   if (!inherits(column, kind)) invalid("the data has `", name, "` as ", kind, ", so the new sites need that too")
-  if (inherits(learnt, "cholla_moments")) column <- as_compared(column)
+  if (is_read_dates(learnt)) class(column) <- class(learnt)
   switch(kind, Date = column, POSIXct = `attr<-`(column, "tzone", attr(learnt, "tzone")), refusing(`units<-`(column, units(learnt))))
 }
 
@@ -220,20 +254,6 @@ as_times <- function(column, name, dated = NULL, zone = NULL) {
   data <- structure(list(column), names = name, row.names = c(NA, -length(column)), class = "data.frame")
   wanted <- stats::setNames(list(list(uses = "time", dated = dated)), name)
   read_columns(data, wanted, of_new_sites = !is.null(dated), finish = function(...) on_clock_of(zone, ...))[[1]]
-}
-
-# A formula gets the text of a file's times, so it would take other hours and days from the same moments on another clock.
-check_same_clock <- function(column, learnt, name) {
-  offsets <- function(cells) {
-    text <- if (inherits(cells, "POSIXt")) with_offsets(cells) else as.character(cells)
-    data <- stats::setNames(data.frame(unique(text)), name)
-    unlist(ask_columns(data, list(as_asked(name, "time", NULL)), of_new_sites = TRUE)[[1]]$offsets)
-  }
-  own <- offsets(learnt)
-  new <- if (length(own)) offsets(column)
-  if (any(new < own[1] | new > own[2])) {
-    invalid("the times in `", name, "` have another offset than the data's, which would change the formula's terms; write them alike")
-  }
 }
 
 # R writes the integer 100000 as such, and the double as 1e+05.
@@ -256,7 +276,7 @@ refuse_cell <- function(column, name, is_wrong, ...) {
 as_cells <- function(text) structure(text, class = "cholla_cells")
 
 #' @export
-`[.cholla_cells` <- function(x, ...) as_cells(NextMethod())
+`[.cholla_cells` <- function(x, ...) `class<-`(NextMethod(), class(x))
 
 #' @export
 as.data.frame.cholla_cells <- function(x, ..., nm = deparse1(substitute(x))) as.data.frame.vector(x, ..., nm = nm)

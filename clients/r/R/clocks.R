@@ -31,7 +31,8 @@ on_clock_of <- function(zone, moments, found, name) {
   is_shown <- function(later) !is.na(local) & shown(local + later, zone) == clock
   # When summer time begins or ends, a clock skips some times, or shows them twice.
   is_shown_once <- is_shown(0) & !is_shown(-3600) & !is_shown(3600)
-  is_doubtful <- zone == SEVERAL_OFFSETS | !is_shown_once | length(found$offsets) > 0 & local != moments
+  is_moved <- as.double(local) != as.double(moments)
+  is_doubtful <- zone == SEVERAL_OFFSETS | !is_shown_once | length(found$offsets) > 0 & is_moved
   reason <- "names no time zone, and the data's clock does not settle it; give every time its offset, as in +01:00"
   refuse_cell(moments, name, is_doubtful & !is.na(moments), reason)
   local
@@ -93,7 +94,8 @@ stated_factor <- function(expression) {
 # A formula would take hours and days in UTC from moments that have no one clock.
 refuse_several_offsets <- function(column, name) {
   if (identical(zone_of(column), SEVERAL_OFFSETS)) {
-    advice <- "give a frame whose times have their zone, or make the term a column of its own"
+    advice <- 'give a frame whose times have their zone, make the term a column of its own, or take them as text with '
+    advice <- paste0(advice, 'reading = list(dates = "none")')
     invalid("the times in `", name, "` have several offsets, so a formula cannot tell their time zone; ", advice)
   }
 }

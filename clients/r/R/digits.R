@@ -1,10 +1,10 @@
-# Serial numbers and codes. Doubles lose their leading zeros, and their last digits from 2^53 on. R spells only 15.
+# Serial numbers. Doubles lose their last digits from 2^53 on, and R spells only 15.
 
-PADDED <- "^0[0-9]"
 EQUALS <- c("==", "!=", "%in%", "match")
 # The calls whose result changes with a number's last digit, and those that spell it.
 TAKES_DIGITS <- c("%%", "%/%", EQUALS, "sprintf", "format", "formatC", "joint_label")
-SPELLS <- c(setdiff(MAKES_LABELS, TAKES_DIGITS), "substr", "substring", "sub", "gsub", "grepl", "nchar")
+TAKES_TEXT_APART <- c("substr", "substring", "sub", "gsub", "grepl", "nchar")
+SPELLS <- c(setdiff(MAKES_LABELS, TAKES_DIGITS), TAKES_TEXT_APART)
 
 # Refuses an expression that would make labels, or take digits, of numbers that have lost some.
 refuse_lost_digits <- function(expression, data, outside) {
@@ -26,38 +26,6 @@ refuse_lost_digits <- function(expression, data, outside) {
 is_spelt_out <- function(values) is.character(values) || is.factor(values)
 
 unspelt <- function(values) if (is_spelt_out(values)) suppressWarnings(as.double(as.character(values))) else values
-
-levels_named_by <- function(call) if (is_call_to(call, c("factor", "ordered"))) match.call(factor, call)$levels
-
-# Whether formulas take a file's column of codes such as 01 for text, as `substr(code, 1, 2)` and `code == "01"` do.
-needs_its_zeros <- function(name, uses, formulas, data) {
-  has_text <- function(it, pattern) {
-    if (is.call(it) || is.vector(it, "list")) return(any(vapply(it, has_text, NA, pattern)))
-    is_spelt_out(it) && any(grepl(pattern, it))
-  }
-  evaluated <- function(it) {
-    scope <- list(data = data, env = environment(formulas[[1]]))
-    if (has_columns(it, scope)) it else value_of(it, scope["env"])
-  }
-  takes_text <- function(call, pattern) {
-    sought <- if (is_call_to(call, c(EQUALS, ORDERS, "is.element"))) as.list(call)[-1] else c(levels_named_by(call))
-    is_call_to(call, c("startsWith", setdiff(SPELLS, MAKES_LABELS))) || has_text(lapply(sought, evaluated), pattern)
-  }
-  bears_text <- function(call) {
-    takes_text(call, "") || is_call_to(call, MAKES_LABELS) && !is.numeric(evaluated(levels_named_by(call)))
-  }
-  calls <- Filter(function(it) !is_call_to(it, "$"), unlist(lapply(formulas, calls_on, name = name)))
-  if (!any(vapply(calls, takes_text, NA, PADDED))) return(FALSE)
-  if (all(uses %in% c("operand", LABELS), vapply(calls, bears_text, NA))) return(TRUE)
-  invalid("`", name, "` has leading zeros, and is used both as text and as numbers; make one a column of its own")
-}
-
-# A file's 1 may be a new code, or the data's 01 after a spreadsheet.
-refuse_other_zeros <- function(codes, name, are_new, known) {
-  bare <- function(text) sub("^0+([0-9]+)$", "\\1", text)
-  reason <- "is a code of the data but for leading zeros; write them alike"
-  refuse_cell(codes, name, are_new & bare(codes) %in% bare(known), reason)
-}
 
 refuse_rounded <- function(numbers, name, is_spelt = FALSE) {
   if (!is.numeric(numbers)) return()

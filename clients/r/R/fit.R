@@ -44,7 +44,8 @@
 #'   columns, as in `c("date", "hour")`. Dates are counted in days.
 #' @param missing Cells that are gaps, such as `c(-999, 9999)`, or `"none"` if such usual codes are meant.
 #' @param reading A list of what a file may leave open: its `encoding`, the order of its `dates`, its `decimal` mark, which
-#'   `table` of several, and what to make of labels that differ in `spelling`. A refusal says what to give.
+#'   `table` of several, what to make of labels that differ in `spelling`, and whether `padded` digits such as 06 are "numbers".
+#'   A refusal says what to give.
 #' @param centre For `"anisotropic"` on the sphere, the longitude and latitude at which east and north are taken; by
 #'   default the mean direction of the sites.
 #' @param transform `"log"` models `log(value + shift)`, and still predicts in the value's own units. A fit estimates the

@@ -29,14 +29,6 @@ without_subtracted <- function(formula, data, geometry = NULL) {
   formula
 }
 
-# The calls that have this name as an argument.
-calls_on <- function(name, expression) {
-  if (!is.call(expression)) return(NULL)
-  arguments <- as.list(expression)[-1]
-  has_it <- any(vapply(arguments, identical, NA, as.name(name)))
-  c(if (has_it) list(expression), unlist(lapply(arguments, calls_on, name = name)))
-}
-
 # Later rows for a fit must bring all that goes by row. `old$value` would still be that of the first rows.
 refuse_outside_rows <- function(expression, scope) {
   if (has_columns(expression, scope)) {

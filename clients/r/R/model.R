@@ -16,7 +16,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   uses_of <- function(data) c(uses_of_terms(without_subtracted(formula, data), data, "term"), uses_of_marks(with_clock(marks, names(data))))
   source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords), function(header) {
     sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
-    foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header))))
+    foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header), typed_columns(uses_of(header), formula))))
   })
   check_layer_of_points(data, reading[["table"]])
   source$frame[intersect(names(fitted[["constants"]]), names(source$frame))] <- NULL
@@ -30,9 +30,15 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   }
   check_layers(source, names(uses))
   refuse_unused_dimensions(source, c(names(uses), all.vars(located$coords)))
-  located$data <- with_dates_as_labels(located$data, uses, source$is_file, fitted[["learnt"]])
-  located$data <- with_spelt_integers(read_data(located$data, uses, formulas = c(mean = formula, marks)), located$data, formula)
-  for (it in c(formula, marks)) refuse_lost_digits(it, located$data, environment(it))
+  # A coordinate is a number in the formula too, even if it has leading zeros.
+  for (name in intersect(located$added, names(uses))) if (is.character(located$data[[name]])) located$data[[name]] <- unname(located$sites[, name])
+  as_labelled <- function(data) with_dates_as_labels(data, uses, source$is_file, fitted[["learnt"]])
+  read <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
+  used <- read[intersect(names(uses), names(read))]
+  formula <- with_meetings(formula, used)
+  marks <- lapply(marks, with_meetings, used)
+  located$data <- with_spelt_integers(read, located$data, formula)
+  for (it in c(formula, marks)) refuse_misread_columns(it, located$data)
   sites <- screened(located$sites, located$geographic, located$data[intersect(all.vars(formula[[2]]), names(located$data))])
   stacked <- if (has_pollutants(formula)) stack_pollutants(formula, located$data, marks)
   if (length(stacked)) {
@@ -49,10 +55,10 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   kinds <- nugget_levels(marked[["nugget_by"]])
   shown <- at_new_sites(marked[names(marked) != "effects"])
   marked <- mark_matrix(marked, replicates, groups)
-  frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)))
+  frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)), type_notes(used))
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
-  if (!nrow(frame)) invalid("no row is complete")
+  if (!nrow(frame)) invalid("no row is complete", type_notes(used))
   for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"), stacked$rows)
   response <- unname(stats::model.response(frame))
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
@@ -92,6 +98,15 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
   model
+}
+
+refuse_misread_columns <- function(formula, data) {
+  refuse_lost_digits(formula, data, environment(formula))
+  refuse_respelt_dates(formula, data)
+  for (variable in if (length(formula) == 3) variables_of(stats::terms(formula, data = data)) else list(formula[[2]])) {
+    refuse_codes_as_numbers(variable, data, environment(formula))
+    refuse_dropped_limits(variable, data, environment(formula))
+  }
 }
 
 # The names that some formulas can find only in the data.
@@ -148,10 +163,10 @@ with_spelt_integers <- function(read, given, formula) {
 }
 
 # R's own complaints about a formula and its data are refusals like any other.
-refusing <- function(result) {
+refusing <- function(result, notes = "") {
   tryCatch(
     withCallingHandlers(result, warning = refuse_factor_as_number),
-    simpleError = function(error) invalid("the formula cannot be evaluated: ", conditionMessage(error))
+    simpleError = function(error) invalid("the formula cannot be evaluated: ", conditionMessage(error), notes)
   )
 }
 

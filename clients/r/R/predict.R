@@ -150,7 +150,7 @@ new_sites <- function(model, source) {
   data <- read_new_sites(data, uses_at_new_sites(model), learnt)
   data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)), of_new_sites = TRUE)
   terms <- stats::delete.response(model$terms)
-  data <- with_dates_like(learnt, data, terms)
+  terms <- with_meetings(terms, learnt)
   # An earlier version may have judged the terms otherwise, and a function may have been masked since.
   evaluated_again <- c(terms, stats::terms(model$coords, data = data), at_new_sites(model$marks))
   placeholders <- sapply(setdiff(all.vars(model$coords), names(constants)), function(name) NA, simplify = FALSE)

@@ -132,7 +132,9 @@ ask_columns <- function(data, wanted, ...) {
       sent <- lapply(names, function(name) as_sent(data[[name]], name))
       frame <- list(rows = length(data[[names[1]]]), columns = lapply(sent, `[[`, "described"))
       doubles <- lapply(sent, function(it) writeBin(it$doubles, raw(), endian = "little"))
-      ask_reader(list(read = read, frame = frame), doubles)$columns
+      answer <- ask_reader(list(read = read, frame = frame), doubles)
+      if (length(answer$passed_over)) message(answer$passed_over)
+      answer$columns
     } else if (all(keys_of(read) %in% names(file$ready))) {
       file$ready[keys_of(read)]
     } else {

@@ -54,6 +54,7 @@ callee <- function(call, scope) {
   head <- call[[1]]
   is_qualified <- is.call(head) && identical(head[[1]], quote(`::`))
   found <- if (is.name(head)) get0(as.character(head), scope$env, mode = "function") else if (is_qualified) eval(head)
+  if (!is.null(attr(found, "stands_for"))) found <- baseenv()[[attr(found, "stands_for")]]
   listed <- c(ELEMENTWISE, WITH_SETTINGS, FACTORS, OTHERS)
   for (nth in which(vapply(names(listed), isNamespaceLoaded, NA))) {
     for (name in listed[[nth]]) if (identical(found, getExportedValue(names(listed)[nth], name))) return(name)

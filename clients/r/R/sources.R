@@ -6,7 +6,8 @@
 #' own layers, with names such as `mean_time_3`.
 #'
 #' A cluster reads tables, by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
-#' words, or if numbers would not tell its cells apart, as with `2021.1` and `2021.10`. A model then reads it as its use
+#' words, or if numbers would not tell its cells apart, as with `2021.1` and `2021.10`. Dates come as `Date` or `POSIXct`.
+#' Digits with leading zeros, such as `06`, come as text that counts as numbers in arithmetic and beside numbers. A model reads other text as its use
 #' demands, or names the cell that it cannot read. Columns without a name of their own are left out. Points and coordinate systems
 #' need the package sf, rasters terra, and NetCDF ncdf4.
 #'
@@ -108,7 +109,7 @@ respelt <- function(data, expected) {
 with_dates_as_labels <- function(data, uses, is_file, learnt) {
   for (name in intersect(names(uses)[uses == "term"], names(data))) {
     if (!inherits(data[[name]], c("Date", "POSIXt")) || inherits(learnt[[name]], c("Date", "POSIXt"))) next
-    if (!is_file && is.null(learnt[[name]]) || "operand" %in% uses[names(uses) == name]) {
+    if (!is_file && !is_read_dates(data[[name]]) && is.null(learnt[[name]]) || "operand" %in% uses[names(uses) == name]) {
       invalid("the dates `", name, "` may be levels or a trend; write that term as factor(", name, ") or as.numeric(", name, ")")
     }
     data[[name]] <- moments_as_labels(data[[name]])

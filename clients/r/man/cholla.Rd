@@ -103,7 +103,8 @@ sites repeat in time.}
 \item{missing}{Cells that are gaps, such as \code{c(-999, 9999)}, or \code{"none"} if such usual codes are meant.}
 
 \item{reading}{A list of what a file may leave open: its \code{encoding}, the order of its \code{dates}, its \code{decimal} mark, which
-\code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
+\code{table} of several, what to make of labels that differ in \code{spelling}, and whether \code{padded} digits such as 06 are "numbers".
+A refusal says what to give.}
 
 \item{nugget_by}{Each level of this, as in \code{~ kind}, has its own nugget. In rising order
 they are \code{nugget}, \code{nugget2} and so on. Two pollutants, as in \code{cbind(a, b) ~ 1}, have one each

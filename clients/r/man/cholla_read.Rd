@@ -35,7 +35,8 @@ or \code{.nc}. To write: \code{.tif} (GeoTIFF) or \code{.nc} (NetCDF).}
 \item{missing}{Cells that are gaps, such as \code{c(-999, 9999)}, or \code{"none"} if such usual codes are meant.}
 
 \item{reading}{A list of what a file may leave open: its \code{encoding}, the order of its \code{dates}, its \code{decimal} mark, which
-\code{table} of several, and what to make of labels that differ in \code{spelling}. A refusal says what to give.}
+\code{table} of several, what to make of labels that differ in \code{spelling}, and whether \code{padded} digits such as 06 are "numbers".
+A refusal says what to give.}
 
 \item{cluster}{See \code{\link[=cholla_connect]{cholla_connect()}}.}
 
@@ -53,7 +54,8 @@ own layers, with names such as \code{mean_time_3}.
 }
 \details{
 A cluster reads tables, by the same rules as at the command line and in Python. A column stays text if it mixes numbers and
-words, or if numbers would not tell its cells apart, as with \code{2021.1} and \code{2021.10}. A model then reads it as its use
+words, or if numbers would not tell its cells apart, as with \code{2021.1} and \code{2021.10}. Dates come as \code{Date} or \code{POSIXct}.
+Digits with leading zeros, such as \code{06}, come as text that counts as numbers in arithmetic and beside numbers. A model reads other text as its use
 demands, or names the cell that it cannot read. Columns without a name of their own are left out. Points and coordinate systems
 need the package sf, rasters terra, and NetCDF ncdf4.
 

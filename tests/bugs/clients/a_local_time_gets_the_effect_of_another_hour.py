@@ -1,6 +1,6 @@
 """Labels of new sites find their own level: a moment on the data's clock or in any zone, and never in another case.
 
-A formula of R on a file's times refuses new ones on another clock.
+A formula of R on a file's times takes the hours of new ones on the data's clock.
 """
 
 import cholla
@@ -49,7 +49,9 @@ with node() as folder:
         "shell": shell_refuses("spelt nearly", *words, "--effects=area"),
         "Python": advised(lambda: in_python(effects="area"), "spelt nearly", lambda: None) is None,
         "R": r(folder, f'advised({in_r(effects="area")}, "spelt nearly", NULL)') is None,
-        "hours in R": r(folder, f'advised(predict({by_hour}, "new.csv")$mean, "another offset", NULL)') is None,
     }
     findings.note(not all(refused.values()), f"refused: {refused}")
+    new.assign(time=when).to_csv(folder / "local.csv", index=False)
+    from_utc, from_local = (r(folder, f'predict({by_hour}, "{it}")$mean') for it in ("new.csv", "local.csv"))
+    findings.means("hours in R", from_utc, from_local)
 verdict(findings.is_bug, findings.seen)

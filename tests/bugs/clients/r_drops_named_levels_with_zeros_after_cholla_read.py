@@ -5,12 +5,11 @@ of the same file, R still drops all rows of 01 and 06 as if they had gaps, and f
 """
 
 import pandas as pd
-from _maps_common import Dense, Findings, accept_refusals, agrees, node, r, survey
+from _maps_common import Dense, Findings, agrees, node, r, survey
 from verdict import verdict
 
 CODE = 'cholla_likelihood(value ~ factor(state, levels = c("36", "48", "01", "06")), {})(p)'.format
-accept_refusals("zeros")
-table, findings = survey(60).assign(state=["01", "06", "36", "48"] * 15), Findings(False)
+table, findings = survey(60).assign(state=["01", "06", "36", "48"] * 15), Findings()
 right = Dense(table, design=pd.get_dummies(table.state)).loglik
 with node() as folder:
     table.to_csv(folder / "data.csv", index=False)

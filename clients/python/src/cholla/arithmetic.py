@@ -1,4 +1,4 @@
-"""Refuses a formula in which NumPy's arithmetic is not that of numbers.
+"""Refuses a formula in which NumPy's arithmetic is not that of numbers, or in which a step mixes types (`mismatches.py`).
 
 The columns are widened beforehand (`integers.py`), but an expression can make integers and truths of its own, and some need theirs whole.
 So it is worked out once more with every operation watched, even within a lambda.
@@ -15,21 +15,25 @@ import numpy as np
 import pandas as pd
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
+from . import mismatches
 from .errors import InvalidInput
 
 OPERATORS: dict[type, str] = {ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.Pow: "pow", ast.LShift: "lshift", ast.BitXor: "xor", ast.USub: "neg"}
 OPERATORS |= {ast.Mod: "mod", ast.FloorDiv: "floordiv", ast.Eq: "eq", ast.NotEq: "ne"}
+OPERATORS |= {ast.Lt: "lt", ast.LtE: "le", ast.Gt: "gt", ast.GtE: "ge", ast.In: "contains", ast.NotIn: "contains"}
 
 
 class _Untrue(BaseException):
     """It is no `Exception`, so that nothing in the expression catches it."""
 
 
-def check(tree: ast.expr, text: str, columns: Mapping[Any, Any], *, may_round: bool) -> None:
-    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": partial(_watched, may_round), "_operator": operator}
+def check(tree: ast.expr, text: str, columns: Mapping[Any, Any], *, of_new_sites: bool) -> None:
+    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": partial(_watched, of_new_sites), "_operator": operator}
     try:
         # What fails is reported when the whole formula is evaluated.
         with suppress(Exception), np.errstate(all="ignore"):
+            if not of_new_sites and mismatches.makes_labels_of_codes(tree, columns):
+                raise _Untrue(mismatches.TEXT_AND_NUMBERS)
             eval(compile(ast.fix_missing_locations(ast.Expression(_Watching().visit(tree))), "formula", "eval"), names)
     except _Untrue as untrue:
         raise InvalidInput(f"{text!r} {untrue}") from None
@@ -45,23 +49,28 @@ class _Watching(ast.NodeTransformer):
             return ast.Call(watched, [function, *([node.left, node.right] if isinstance(node, ast.BinOp) else [node.operand])], [])
         if isinstance(node, ast.Compare) and len(node.ops) == 1 and type(node.ops[0]) in OPERATORS:
             function = ast.Attribute(ast.Name("_operator", ast.Load()), OPERATORS[type(node.ops[0])], ast.Load())
-            return ast.Call(watched, [function, node.left, *node.comparators], [])
+            is_sought = isinstance(node.ops[0], ast.In | ast.NotIn)
+            call = ast.Call(watched, [function, *[node.left, *node.comparators][:: -1 if is_sought else 1]], [])
+            return ast.UnaryOp(ast.Not(), call) if isinstance(node.ops[0], ast.NotIn) else call
         return node
 
 
-def _watched(may_round: bool, function: Callable[..., Any], /, *operands: Any, **options: Any) -> Any:
+def _watched(of_new_sites: bool, function: Callable[..., Any], /, *operands: Any, **options: Any) -> Any:
     found = function(*operands, **options)
     kind = _kind(found)
     if function is operator.xor and kind != "b" and not isinstance(found, bool):
         raise _Untrue("has a `^`, which is no power in Python; write `**` for that, or `np.bitwise_xor`")
     if kind == "b" and any(function is it for it in (operator.add, np.add, operator.neg)):
         raise _Untrue("adds truth values, or negates one; write `1 * a + b` to count them, or `a | b` for either")
-    if kind == "f" and not may_round and isinstance(function, np.ufunc) and found.dtype.itemsize < 8 and "f" not in map(_kind, operands):
+    # New sites get the data's types. So only a fit that an earlier release saved rounds them, as it did its data.
+    if kind == "f" and not of_new_sites and isinstance(function, np.ufunc) and found.dtype.itemsize < 8 and "f" not in map(_kind, operands):
         raise _Untrue("loses digits, as it computes with truth values or narrow integers; write `.astype(float)` after them")
     if kind in ("i", "u") and _has_wrapped(found, function, operands, options):
         raise _Untrue("computes what its integers cannot hold; write `.astype(float)` after them")
     if _takes_lost_digits(function, operands):
         raise _Untrue("needs digits that its numbers have lost; give them as integers or as text")
+    if not of_new_sites and (mismatch := mismatches.in_step(found, function, operands, options)):
+        raise _Untrue(mismatch)
     return found
 
 

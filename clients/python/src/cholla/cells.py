@@ -1,6 +1,5 @@
 """Columns as the types of pandas. The cluster decides what their cells mean, by the rules of docs/data.md."""
 
-import ast
 import re
 import sys
 from collections.abc import Mapping, Sequence, Set
@@ -24,7 +23,6 @@ from pandas.api.types import (
 )
 
 from . import clocks
-from .codes import are_codes
 from .errors import InvalidInput
 from .reader import Reader, as_text
 from .sources import Source
@@ -32,6 +30,7 @@ from .sources import Source
 Column: TypeAlias = "pd.Series[Any]"
 
 NOT_A_NUMBER = "is not a number; write it like 1.5 or -2e-3"
+OTHER_ZEROS = 'write them alike, or give the model reading={"padded": "numbers"}'
 
 
 class Use(Enum):
@@ -62,27 +61,26 @@ NUMBERS = {Use.NUMBER, Use.NOISE, Use.COORDINATE, Use.TIME}
 LABELS = {Use.FACTOR, Use.NAMED_LEVELS, Use.REPLICATE}
 
 
-def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], expressions: Sequence[ast.expr] = (), **request: Any) -> list[Column]:
-    """Columns of the data, as numbers, moments or labels. The `expressions` are those of any formula."""
-    columns = []
-    for (name, use), (column, found) in zip(uses, _read(source, [{"name": name, "uses": use} for name, use in uses], request), strict=True):
-        may_be_codes = Use.OPERAND in use and found.get("storage") == "untyped" and (found["holds"] == "numbers" or found["spelt_as"] in ("integers", "numbers"))
-        if may_be_codes and are_codes(name, expressions, is_padded=bool(found.get("padded")), is_number_too=bool(use - LABELS - {Use.OPERAND})):
-            columns.append(_read(source, [{"name": name, "uses": {Use.FACTOR}}], {})[0][0])
-            continue
+def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], typed: Set[str] = frozenset(), **request: Any) -> list[Column]:
+    """Columns of the data, as numbers, moments or labels. The cells of the `typed` ones decide their type."""
+    columns, wanted = [], [{"name": name, "uses": use, "typed": name in typed} for name, use in uses]
+    for (_, use), (column, found) in zip(uses, _read(source, wanted, request), strict=True):
         if Use.TERM in use and is_timedelta64_dtype(column):
             _refuse(column, "is a duration; divide it by a unit, or make the column a factor with C() in a formula")
         if Use.OPERAND in use:
             clocks.check_has_one(column)
+            # So that they can be compared with a time that names its offset.
+            if found.get("zoned") and Use.TIME not in use and is_datetime64_dtype(column):
+                column = column.dt.tz_localize("UTC")
         if Use.OPERAND in use and found.get("long") and source.file:
             column = _with_all_digits(column, _read(source, [{"name": column.name, "uses": {Use.VERBATIM}}], {})[0][1])
         if use & {Use.OPERAND, Use.EVIDENT} and found.get("whole") and found["storage"] in ("untyped", "exact") and is_float_dtype(column):
             column = _integers(column)
         if found.get("storage") == "untyped":
-            notation = found["spelt_as"]
+            notation = None if found["padded"] and use & {Use.OPERAND, Use.NAMED_LEVELS} else found["spelt_as"]
             if notation == "integers" or (Use.OPERAND in use and notation == "truths") or (Use.NAMED_LEVELS in use and notation == "numbers"):
                 column = _values(column, found)
-            elif Use.FACTOR in use and found["holds"] == "labels":
+            elif Use.FACTOR in use and Use.OPERAND not in use and found["holds"] == "labels":
                 column = column.astype(pd.CategoricalDtype(found["spellings"]))
         if found.get("declared") in ("categories", "ordered") and found["holds"] == "labels":
             column = _categories(column, found, use)
@@ -114,6 +112,8 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             column = _plain(column.astype(object))
         if use == {Use.OPERAND} and found.get("storage") == "untyped" and _is_text(column) and _is_text(data[name]):
             _refuse_other_zeros(column, data[name])
+        if Use.OPERAND in use and infer_dtype(column) == infer_dtype(data[name]) == "string":
+            _refuse_other_spelling(column, data[name])
         if wants_numbers and use & {Use.TERM, Use.OPERAND} and not is_numeric_dtype(column):
             _refuse(column, NOT_A_NUMBER)
         # A formula may take the hour or the month of a moment, and does so in the data's time zone.
@@ -131,15 +131,16 @@ def _refuse_other_zeros(column: Column, data: Column) -> None:
     known = set(data.unique())
     bare = {it.lstrip("0") for it in known if it.isdigit()}
     doubtful = [it for it in set(column.dropna().unique()) - known if it.isdigit() and it.lstrip("0") in bare]
-    _refuse(column.where(column.isin(doubtful)), "is a code of the data but for leading zeros; write them alike")
+    _refuse(column.where(column.isin(doubtful)), f"is a code of the data but for leading zeros; {OTHER_ZEROS}")
 
 
-def are_written_dates(column: Column, reader: Reader) -> bool:
-    """Whether it is text, all of whose cells are dates."""
-    if infer_dtype(column) != "string":
-        return False
-    source = Source(column.dropna().drop_duplicates().to_frame(), reader=reader)
-    return bool(_read(source, [{"name": column.name, "uses": {Use.VERBATIM}}], {})[0][1].get("dated"))
+def _refuse_other_spelling(column: Column, data: Column) -> None:
+    """Dates that a formula has as text are ranked by their letters, so those of new sites must be written alike."""
+    known = data.drop_duplicates()
+    if known.str.match(r"\d{4}[-/]\d+[-/]\d").all():
+        own, new = (it.str.replace(r"\d", "0", regex=True) for it in (known, column))
+        reason = f"is among dates that the formula has as text; write them alike, as in {known.iloc[0]}"
+        _refuse(column.mask(new.isin(own)), reason)
 
 
 def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_open: bool) -> Column:
@@ -158,7 +159,9 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
     label, where = column[places < 0].tolist()[0], f"at index {column.index[places < 0][0]}"
     if Use.REPLICATE in uses and data.name != "pollutant":
         raise InvalidInput(f"{where}: the data has no replicate {label!r} in {data.name!r}")
-    raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}")
+    has_lost_zeros = not is_factor and is_numeric_dtype(column) and any(str(it).startswith("0") for it in levels)
+    advice = f"; those have leading zeros, so they are text: {OTHER_ZEROS}" if has_lost_zeros else ""
+    raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}{advice}")
 
 
 def numbered(column: Column, data: Column) -> Column:
@@ -190,7 +193,10 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
             is_computed_with = it.get("is_operand", uses == {Use.OPERAND}) and not source.is_file
             is_number = is_float_dtype(parts[0]) or is_integer_dtype(parts[0])
             has_labels = _is_text(parts[0]) or (isinstance(parts[0].dtype, pd.CategoricalDtype) and is_numeric_dtype(parts[0].cat.categories))
-            if len(parts) == 1 and not is_number and (is_computed_with or not has_labels):
+            if is_computed_with and it.get("typed") and infer_dtype(parts[0]) == "string":
+                # A frame's text that a formula computes with stays as it is, unless it holds dates.
+                uses = {Use.VERBATIM}
+            elif len(parts) == 1 and not is_number and (is_computed_with or not has_labels):
                 continue
             if isinstance(parts[0].dtype, pd.CategoricalDtype) and uses & {Use.TERM, Use.OPERAND}:
                 uses = {Use.FACTOR}
@@ -202,6 +208,8 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
         elif source.declared.get(name) == "ordered" and Use.OPERAND in uses:
             uses = {Use.FACTOR}
         asked[place] = dict(zip(("name", "clock"), map(as_text, names), strict=False), uses=[use.value for use in uses], dated=it.get("dated"))
+        if it.get("typed") and Use.OCCASION not in uses and (source.file or infer_dtype(parts[0]) == "string"):
+            asked[place]["typed"] = True
     question: dict[str, Any] = {"read": {"columns": list(asked.values()), **request}}
     if source.file and asked:
         answer = source.reader.ask(question | source.file.question, *source.file.contents)
@@ -211,7 +219,10 @@ def _read(source: Source, wanted: list[dict[str, Any]], request: Mapping[str, An
             print(answer["passed_over"], file=sys.stderr)
     else:
         question["frame"] = {"rows": len(source.frame), "columns": [described for described, _ in sent.values()]}
-        answers = source.reader.ask(question, *(doubles for _, doubles in sent.values()))["columns"] if asked else []
+        answer = source.reader.ask(question, *(doubles for _, doubles in sent.values())) if asked else {"columns": []}
+        answers = answer["columns"]
+        if answer.get("passed_over"):
+            print(answer["passed_over"], file=sys.stderr)
     found = dict(zip(asked, answers, strict=True))
     return [
         (_received(found[place], native, it["name"], None if source.file else source.frame.index), found[place]) if place in found else (native, {})
@@ -231,7 +242,7 @@ def _sent(column: Column, is_label: bool, is_raw: bool) -> tuple[dict[str, Any],
 
 def _received(found: Any, native: "Column | None", name: str, index: "pd.Index[Any] | None") -> Column:
     """A frame's numbers and categories keep their `native` type."""
-    if native is not None and found["unchanged"]:
+    if native is not None and (found["unchanged"] or (found.get("verbatim") and _is_text(native))):
         return native
     numbers: Column = pd.Series(found["numbers"], index, name=name, copy=False)
     if found["holds"] == "moments":

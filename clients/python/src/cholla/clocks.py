@@ -41,7 +41,8 @@ def check_has_one(column: "pd.Series[Any]") -> None:
     if str(getattr(column.dtype, "tz", None)) == SEVERAL_OFFSETS:
         raise InvalidInput(
             f"the times in {column.name!r} have several offsets, so a formula cannot tell their time zone; "
-            "give a frame whose times have their zone, or make the term a column of its own"
+            'give a frame whose times have their zone, make the term a column of its own, '
+            'or take them as text with reading={"dates": "none"}'
         )
 
 

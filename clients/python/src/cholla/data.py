@@ -1,7 +1,6 @@
 """The user's data, and how it and new sites become the columns that the cluster reads."""
 
-import ast
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -9,10 +8,9 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import cells, comparisons, longitudes, pollutants
+from . import cells, longitudes, pollutants
 from .bodies import Parts
 from .cells import Use
-from .clocks import SEVERAL_OFFSETS
 from .errors import InvalidInput
 from .files import as_csv
 from .marks import SENT, Marks
@@ -96,10 +94,6 @@ class Data:
             rows[name] = cells.matched(rows[name], self.frame[name], use, source.reader, is_open=name not in known).array
         if isinstance(self.terms, Formula):
             self.terms.check_is_by_row()
-            trees = self.terms.expressions
-            for name in uses:
-                if comparisons.needs_alike_spelling(name, trees) and cells.are_written_dates(self.frame[name], source.reader):
-                    _check_spelling(pd.concat([self.frame[name], rows[name]]), trees)
             # Where the data had numbers, truth values would be computed with in half precision.
             truths = [name for name in rows.select_dtypes(bool) if self.frame[name].dtype.kind in "iuf"]
             rows = rows.astype({name: self.frame[name].dtype for name in truths})
@@ -136,33 +130,10 @@ def choose_terms(source: Source, value: str | None, covariates: Sequence[str], i
     return Columns(value, [covariates] if isinstance(covariates, str) else covariates, intercept)
 
 
-def _with_sites(source: Source, uses: dict[str, set[Use]], axes: Axes, trees: Sequence[ast.expr] = ()) -> tuple[pd.DataFrame, pd.DataFrame]:
+def _with_sites(source: Source, uses: dict[str, set[Use]], axes: Axes, typed: Set[str] = frozenset()) -> tuple[pd.DataFrame, pd.DataFrame]:
     sites = {"names": list(map(as_text, axes.names)), "geographic": axes.geographic}
-    columns = pd.concat(cells.of_data(source, [*uses.items(), *as_coordinates(axes.names)], trees, sites=sites), axis=1)
+    columns = pd.concat(cells.of_data(source, [*uses.items(), *as_coordinates(axes.names)], typed, sites=sites), axis=1)
     return columns.iloc[:, : len(uses)], columns.iloc[:, len(uses) :]
-
-
-def _with_meant_dates(frame: pd.DataFrame, formula: Formula, uses: dict[str, set[Use]], source: Source) -> pd.DataFrame:
-    """Text that is only compared with dates becomes dates. Otherwise it may be ranked only if its letters rank as they do."""
-    trees = formula.expressions
-    for name, use in uses.items():
-        is_meant = use <= {Use.OPERAND, Use.REPLICATE} and comparisons.is_only_compared_with_dates(name, trees)
-        if not (is_meant or comparisons.needs_alike_spelling(name, trees)) or not cells.are_written_dates(frame[name], source.reader):
-            continue
-        moments = cells.of_data(Source(frame[[name]], reader=source.reader), [(name, {Use.TIME})])[0] if is_meant else None
-        if moments is not None and moments.dtype.kind == "M" and str(moments.dt.tz) != SEVERAL_OFFSETS:
-            frame = frame.assign(**{name: moments})
-        else:
-            _check_spelling(frame[name], trees)
-    return frame
-
-
-def _check_spelling(dates: cells.Column, trees: Sequence[ast.expr]) -> None:
-    if not comparisons.ranks_rightly(dates, trees):
-        raise InvalidInput(
-            f"the formula would compare the dates {dates.name!r} as text; write them alike in the formula, the data and any "
-            'new sites, as 2024-01-31, or use them only in comparisons such as == "2024-01-31" and < "2024-01-31 12:00"'
-        )
 
 
 def prepare(
@@ -170,24 +141,23 @@ def prepare(
 ) -> tuple[Data, NDArray[np.intp], int]:
     """The data, the row that each value is from, and how many were dropped. `pair` names any two pollutants.
     `axes` are the names, `geographic` and `crs` that the user gave."""
-    uses, trees = _by_column([*terms.uses(), *marks.uses()]), []
+    uses = _by_column([*terms.uses(), *marks.uses()])
+    # The value is a measurement, however it is written.
+    typed = {name for name, use in uses.items() if Use.OPERAND in use and [name] != terms.response}
     if isinstance(terms, Formula):
         terms.check_what_is_taken_out()
-        trees = terms.expressions
     if pair:
         # Each is read as a column of its own, since a code for gaps stands apart only from its own pollutant's numbers.
         uses = {name: {Use.NUMBER} for name in pair} | {name: it for name, it in uses.items() if name not in ("value", pollutants.COLUMN)}
     if source.sites is None:
         # A table's sites are known by their names alone, so its file is sent only once.
         found = Axes.find(source, **axes, others=pd.DataFrame(columns=list(uses)))
-        frame, sites = _with_sites(source, uses, found, trees)
+        frame, sites = _with_sites(source, uses, found, typed)
     else:
-        frame = pd.concat(cells.of_data(source, list(uses.items()), trees), axis=1)
+        frame = pd.concat(cells.of_data(source, list(uses.items()), typed), axis=1)
         found = Axes.find(source, **axes, others=frame)
         own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
-    if isinstance(terms, Formula):
-        frame = _with_meant_dates(frame, terms, uses, source)
     # A raster's empty cells are no mistake.
     fate, total = "are dropped" if drop_missing or source.raster else None, len(frame)
     if pair:

@@ -23,24 +23,24 @@ Outcome = NDArray[Any] | None
 
 def needs(step: ast.expr, columns: Mapping[Any, Any], integers: set[str]) -> tuple[set[str], set[str]]:
     """Which of the columns of `integers` it needs whole, and which as doubles."""
-    whole = _outcome(step, columns)
+    whole = outcome(step, columns)
     converted = _OperandsConverted().generic_visit(copy.deepcopy(step))
-    real = _outcome(converted, columns, _as_doubles)
-    if _agree(whole, real):
+    real = outcome(converted, columns, _as_doubles)
+    if agree(whole, real):
         return set(), set()
-    doubled = {name: _outcome(step, {**columns, name: _as_doubles(columns[name])}) for name in integers}
-    decisive = {name for name in integers if not _agree(whole, doubled[name])}
+    doubled = {name: outcome(step, {**columns, name: _as_doubles(columns[name])}) for name in integers}
+    decisive = {name for name in integers if not agree(whole, doubled[name])}
     if whole is None or _exceeds(real, whole.dtype):
         return set(), decisive
     # A step may also wrap round within, and return something small.
-    exact = _outcome(converted, columns, _as_unbounded)
+    exact = outcome(converted, columns, _as_unbounded)
     if exact is not None and infer_dtype(exact) in ("integer", "floating", "mixed-integer-float", "boolean"):
         exact = exact.astype(float)
     # They are objects, of which `&` gives truths and NumPy spells no labels. So they cannot speak against bit masks or labels.
-    if real is None or _agree(exact, whole) or (whole.dtype.kind not in "biuf" and not _agree(exact, real)):
+    if real is None or agree(exact, whole) or (whole.dtype.kind not in "biuf" and not agree(exact, real)):
         return decisive, set()
     # NumPy's functions take no such integers. Then doubles will do, if they have all the digits.
-    is_right = all(columns[name].abs().max() < 2**53 for name in decisive) if exact is None else _agree(exact, real)
+    is_right = all(columns[name].abs().max() < 2**53 for name in decisive) if exact is None else agree(exact, real)
     return set() if is_right else decisive, decisive
 
 
@@ -63,7 +63,7 @@ def _as_unbounded(operand: Any) -> Any:
     return operand.astype(object) if is_whole else operand
 
 
-def _outcome(step: Any, columns: Mapping[Any, Any], convert: Callable[[Any], Any] | None = None) -> Outcome:
+def outcome(step: Any, columns: Mapping[Any, Any], convert: Callable[[Any], Any] | None = None) -> Outcome:
     names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_convert": convert}
     try:
         with np.errstate(all="ignore"):
@@ -75,7 +75,7 @@ def _outcome(step: Any, columns: Mapping[Any, Any], convert: Callable[[Any], Any
         return None
 
 
-def _agree(one: Outcome, other: Outcome) -> bool:
+def agree(one: Outcome, other: Outcome) -> bool:
     if one is None or other is None or one.shape != other.shape:
         return one is other
     if one.dtype.kind in "biuf" and other.dtype.kind in "biuf":

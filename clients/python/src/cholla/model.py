@@ -79,7 +79,8 @@ class Model:
         drop_missing: Leave out the rows with gaps, with a warning that counts them, instead of refusing them.
         missing: Cells that are gaps, such as [-999, "-"], or "none" if usual codes such as -999 are meant.
         reading: What a file may leave open: its "encoding", the order of its "dates", its "decimal" mark, which
-            "table" of several, and what to make of labels that differ in "spelling". A refusal says what to give.
+            "table" of several, what to make of labels that differ in "spelling", and whether "padded" digits such as 06 are
+            "numbers". A refusal says what to give.
         geographic: Whether they are longitude and latitude in degrees; by default, if they are so named.
         covariance: The field's, by a name that `cholla covariances` lists, or several as in "nested,anisotropic".
             "network" suits stations that measure again and again.

@@ -16,7 +16,7 @@ from formulaic.materializers import PandasMaterializer  # type: ignore[import-un
 from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
-from . import arithmetic, integers, rowwise, scales
+from . import arithmetic, integers, mismatches, rowwise, scales
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -114,11 +114,6 @@ class Formula:
         texts = [it.expr for term in self._left for it in term.factors if it.eval_method.value == "python"]
         return next((text for text in texts if not scales.is_linear(_parsed(text))), None)
 
-    @property
-    def expressions(self) -> list[ast.expr]:
-        """All that is no bare column, on either side."""
-        return [_parsed(it.expr) for side in (self._left, self._right) for term in side for it in term.factors if it.eval_method.value == "python"]
-
     def check_what_is_taken_out(self) -> None:
         """Refuses a name that may be misspelt. A saved fit is not asked, since it keeps only the columns that it uses."""
         for name in self._strangers:
@@ -140,8 +135,7 @@ class Formula:
             if expressions := {it.expr: None for term in side for it in term.factors if it.eval_method.value == "python"}:
                 columns = dict(_widened(frame, side).reset_index(drop=True).items())
                 for text in expressions:
-                    # New sites get the data's types. So only a fit that an earlier release saved rounds them, as it did its data.
-                    arithmetic.check(_parsed(text), text, columns, may_round=of_new_sites)
+                    arithmetic.check(_parsed(text), text, columns, of_new_sites=of_new_sites)
 
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
@@ -156,7 +150,10 @@ class Formula:
 
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:
         design = pd.DataFrame(_matrix(self._spec, _widened(frame, self._right)))
-        return numeric(design.iloc[:, 1:] if self.intercept else design)
+        try:
+            return numeric(design.iloc[:, 1:] if self.intercept else design)
+        except InvalidInput as refusal:
+            raise InvalidInput(f"{refusal}{mismatches.notes(frame)}") from None
 
 
 def names_in(text: Any) -> list[Any]:
@@ -380,10 +377,10 @@ def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
     except DataMismatchWarning as warning:
         raise InvalidInput(f"{UNKNOWN_LEVEL}: {warning}") from None
     except (FormulaicError, SyntaxError, TypeError) as error:
-        raise InvalidInput(f"the formula cannot be evaluated on the columns {list(frame.columns)}: {error}") from None
+        raise InvalidInput(f"the formula cannot be evaluated on the columns {list(frame.columns)}: {error}{mismatches.notes(frame)}") from None
     # A level that the data did not have is taken for the first. Formulaic warns of it, but all threads share the filters of warnings.
     for factor, contrasts in matrix.model_spec.factor_contrasts.items():
         labels = pd.Series(materializer.factor_cache[factor.expr].values.__wrapped__)
         if unknown := set(labels.unique()).difference(contrasts.levels):
-            raise InvalidInput(f"{UNKNOWN_LEVEL}: {factor.expr} has {', '.join(sorted(map(str, unknown))[:10])}")
+            raise InvalidInput(f"{UNKNOWN_LEVEL}: {factor.expr} has {', '.join(sorted(map(str, unknown))[:10])}{mismatches.notes(frame)}")
     return matrix
