@@ -15,7 +15,7 @@ Independent testing then found three more: the means of a large grid, subtotals 
 Subtotals also count if they name the group of the row above, and several statistics may have unknown ones among them.
 A value with fewer decimals than its column's is a rarer chance. With that, 930 of 1,000 seeded means of one decimal below 30 rows of three are found, and none of those tables is refused without its mean.
 
-A mean that is as coarse as its rows can have no fix. The open case draws random surveys until the last site of one is the rounded mean of the others, and so has a sound file with the very same bytes.
+A mean that is as coarse as its rows can have no fix, so the manual states it as a limit. Its case draws random surveys until the last site of one is the rounded mean of the others, and so has a sound file with the very same bytes.
 
 **Test.** `tests/bugs/clients/a_mean_with_fewer_digits_than_its_rows_is_fitted.py`, `tests/bugs/clients/a_grids_row_of_means_is_fitted.py`, `tests/bugs/clients/subtotals_before_later_rows_are_fitted.py`, `tests/bugs/clients/rows_of_min_max_and_sd_are_fitted.py`, `tests/bugs/clients/subtotals_in_other_spellings_are_fitted.py`, `tests/bugs/clients/a_row_of_sums_without_a_name_is_fitted.py`.
 

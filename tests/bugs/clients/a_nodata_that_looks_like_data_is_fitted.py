@@ -1,18 +1,19 @@
 """After `xr.where`, a band has no marks, and its nodata of 0 is fitted.
 
-A right client drops those cells, or refuses. But an image whose zeros are measured gives the very same array.
+An image whose zeros are measured gives the very same array, so this is a limit (promises.md). Its remedy must work: if
+`cholla.read` opens the image, those cells stay empty.
 """
 
 import cholla
 import rioxarray
 import xarray
 from _bands import stored, tiff
-from _maps_common import node, unless_refused
+from _maps_common import node
 from verdict import verdict
 
 
-def computed(nodata):
-    band = rioxarray.open_rasterio(tiff(folder / f"{nodata}.tif", stored[:1], nodata))
+def computed(nodata, read=rioxarray.open_rasterio):
+    band = read(tiff(folder / f"{nodata}.tif", stored[:1], nodata))
     return xarray.where(band < 0, 0, band / 100, keep_attrs=False).rename("red")
 
 
@@ -20,5 +21,5 @@ stored[:, 0, :5] = 0
 with node() as folder:
     holed, sound = computed(0), computed(None)
     assert holed.identical(sound) and holed.encoding == sound.encoding and cholla.Model(sound).n == 180
-    found = unless_refused(lambda: cholla.Model(holed).n)
-verdict(found not in (None, 175), f"{found} of 175 cells")
+    found = [cholla.Model(computed(it, lambda path: next(iter(cholla.read(path).values())))).n for it in (0, None)]
+verdict(found != [175, 180], f"{found} cells, for 175 and 180")
