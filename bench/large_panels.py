@@ -7,14 +7,18 @@ Ranges are in spacings of the stations. journal/decisions/network.md has the des
 """
 
 import argparse
+import sys
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
 import numpy as np
 import scipy.linalg as sl
 from numpy.typing import NDArray
 from scipy.spatial.distance import cdist
-from scipy.special import gamma, kv
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+from reference import correlation
 
 Array = NDArray[np.float64]
 Indices = NDArray[np.intp]
@@ -49,11 +53,11 @@ class Panel:
 
     def factors(self) -> tuple[Array, Array, Array]:
         p, lags = self.parameters, sl.toeplitz(np.arange(self.times, dtype=float))
-        r, nu = np.maximum(cdist(self.sites, self.sites) / p["range"], 1e-30), p["smoothness"]
+        r, nu = cdist(self.sites, self.sites) / p["range"], p["smoothness"]
         lasting = p["effect_variance"] + p["drift_variance"] * np.exp(-lags / p["drift_range"])
         return (
             p["variance"] * np.exp(-lags / p["time_range"]) + p["static_variance"],
-            np.exp(-r) if nu == 0.5 else 2 ** (1 - nu) / gamma(nu) * r**nu * kv(nu, r),
+            np.exp(-r) if nu == 0.5 else correlation(r, nu),
             p["nugget"] * np.eye(self.times) + lasting,
         )
 

@@ -23,7 +23,7 @@ import maps
 import numpy as np
 import pandas as pd
 from cluster import Cluster, wait_until
-from dense_effects import correlation
+from reference import correlation
 from r_package import r_library
 from regression import open_fit
 

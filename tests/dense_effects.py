@@ -5,12 +5,7 @@ A table is as for `dense_models`, and may have the columns `group` and `height`,
 
 import dense_models
 import numpy as np
-from scipy.special import gamma, kv
-
-
-def correlation(x, nu):
-    x = np.maximum(x.astype(float), 1e-100)
-    return 2 ** (1 - nu) / gamma(nu) * x**nu * kv(nu, x)
+from reference import correlation
 
 
 def share_a_level(a, b):

@@ -6,7 +6,8 @@ and with the parameter `scale2` its pollutant.
 
 import dense_models
 import numpy as np
-from dense_effects import Mixed, correlation, share_a_level
+from dense_effects import Mixed, share_a_level
+from reference import correlation
 
 IN_SPACE = ("range", "smoothness", "ratio", "angle")
 

@@ -28,6 +28,8 @@ def distances(a, b, geographic):
 
 
 def correlation(x, smoothness):
+    """The Matérn correlation at each distance over range. The formula overflows near zero, where it is 1 to rounding."""
+    x = np.asarray(x, float)
     with np.errstate(all="ignore"):
         value = 2 ** (1 - smoothness) / gamma(smoothness) * x**smoothness * kv(smoothness, x)
     return np.where(np.isfinite(value), value, x < 1)

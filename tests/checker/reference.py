@@ -8,7 +8,8 @@ import exact
 import maps
 import numpy as np
 import pandas as pd
-from scipy import linalg, spatial, special
+from reference import correlation
+from scipy import linalg, spatial
 
 from .workload import STRIP_FILE
 
@@ -146,6 +147,4 @@ def _correlation(h, smoothness):
         return np.exp(-h)
     if smoothness == 1.5:
         return (1 + h) * np.exp(-h)
-    apart = np.where(h > 0, h, 1)
-    matern = 2 ** (1 - smoothness) / special.gamma(smoothness) * apart**smoothness
-    return np.where(h > 0, matern * special.kv(smoothness, apart), 1)
+    return correlation(h, smoothness)

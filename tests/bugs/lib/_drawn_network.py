@@ -2,13 +2,12 @@
 
 import numpy as np
 import pandas as pd
+from reference import correlation
 from scipy.spatial.distance import cdist
-from scipy.special import gamma, kv
 
 
 def parts(sites, days, point):
     """The correlation in space, and the covariances in time of the field and of a station's own terms."""
-    scaled, order = np.maximum(cdist(sites, sites) / point["range"], 1e-30), point["smoothness"]
     lag = np.abs(np.subtract.outer(range(days), range(days)))
     shared = point["variance"] * np.exp(-lag / point["time_range"]) + point["static_variance"]
     own = (
@@ -16,7 +15,7 @@ def parts(sites, days, point):
         + point["effect_variance"]
         + point["nugget"] * np.eye(days)
     )
-    return 2 ** (1 - order) / gamma(order) * scaled**order * kv(order, scaled), shared, own
+    return correlation(cdist(sites, sites) / point["range"], point["smoothness"]), shared, own
 
 
 def drawn(stations, days, point, seed):
