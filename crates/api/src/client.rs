@@ -318,6 +318,11 @@ impl Client {
         self.send(Request::new(Method::POST, &format!("/v1/nodes/{node}/leave"), Bytes::new())).await
     }
 
+    /// Takes a node off the list of those that are lost.
+    pub async fn forget_node(&mut self, node: &str) -> Result<api::ForgottenNode, Error> {
+        self.send(Request::new(Method::DELETE, &format!("/v1/nodes/{node}"), Bytes::new())).await
+    }
+
     /// Writes an answer of any length to a file, and syncs it.
     pub async fn download(&mut self, path: &str, file: &Path) -> Result<(), Error> {
         let request = Request::new(Method::GET, path, Bytes::new());

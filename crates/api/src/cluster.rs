@@ -18,6 +18,9 @@ pub struct Status {
     pub can_lose: CanLose,
     /// The nodes that are alive.
     pub nodes: Vec<Node>,
+    /// The nodes that went without leaving, earliest first. Each stays until it is back or an operator forgets it.
+    #[serde(default)]
+    pub lost: Vec<LostNode>,
     /// Everyone's evaluations that wait for a gang.
     pub queued: u64,
     /// The caller's evaluations that have one; everyone's for an operator.
@@ -105,6 +108,28 @@ pub struct FileAside {
     pub bytes: u64,
     /// Until it is erased.
     pub seconds_left: u64,
+}
+
+/// A node that went without leaving, and has not come back.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LostNode {
+    /// The last id that it had.
+    pub id: String,
+    /// Where other nodes reached it.
+    pub address: String,
+    /// Where clients reached it.
+    pub url: String,
+    /// Its `--zone`, or else its host.
+    pub zone: String,
+    /// When it was given up, in seconds since 1970 on the cluster's clock.
+    pub since: u64,
+}
+
+/// A lost node that is no longer listed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ForgottenNode {
+    /// The last id that it had.
+    pub id: String,
 }
 
 /// A node's part in the ledger. All nodes compute.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::quota::Resource;
 
-/// The last resort when voters are lost for good, as messages word it.
+/// The last resort when voters are lost for good. Only a message that rests on proof of a standstill may have it.
 const RECOVER: &str = "give up what only they had with `cholla recover`: stop a voter that has its log, and run \
     `cholla recover --data ITS_FOLDER --voters ITS_ADDRESS,OTHER_ADDRESSES --accept-loss` (see docs/operations.md)";
 
@@ -16,10 +16,11 @@ pub enum Error {
     /// No leader answered in time. A write may still take effect, so repeat it with the same key.
     #[error("the cluster has no quorum; try again, with the same idempotency key")]
     Unavailable,
-    /// As [`Self::Unavailable`], and the cause is known: restarted voters wait to compare disks with these.
+    /// As [`Self::Unavailable`]: a voter waits to compare disks with these, and does not know why they have not answered.
     #[error(
-        "the cluster is waiting for the voters at {0:?}, whose disks may hold saved results; an operator \
-         should start them (with an empty folder if the disk is lost) or, if they are gone for good, {RECOVER}"
+        "a node is waiting for the voters at {0:?}, which it has not heard from; they may be down, slow or cut off from \
+         it, and the cluster may be at work without it. Try another node, check those machines and the network, and keep \
+         every node's folder (see \"When there is no quorum\" in docs/operations.md)"
     )]
     VotersAwaited(Vec<SocketAddr>),
     /// Too many evaluations are waiting.
@@ -233,8 +234,8 @@ pub enum Error {
     WasRefused(Refusal),
     /// As [`Self::Unavailable`], on a node that refuses a recovery which has taken no work. Its own cluster may yet return.
     #[error(
-        "{outage}; the node at {node} has saved results that `cholla recover` did not keep, so keep its folder, and \
-         recover from that if the other voters are gone for good"
+        "{outage}; the node at {node} has saved results that `cholla recover` did not keep, so keep its folder, which \
+         any later recovery must start from"
     )]
     LogKept {
         /// This node.
@@ -248,6 +249,12 @@ pub enum Error {
          keep every node's folder (see docs/operations.md)"
     )]
     NoRoomForLedger,
+    /// As [`Self::Unavailable`], until an operator acts: most voters are up, and need these, which are known not to be running.
+    #[error(
+        "the cluster is waiting for the voters at {0:?}, which are not running and whose disks may hold saved results; an \
+         operator should start them (with an empty folder if the disk is lost) or, if they are gone for good, {RECOVER}"
+    )]
+    VotersStopped(Vec<SocketAddr>),
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -306,6 +313,9 @@ pub enum Kind {
     /// A place in such an upload.
     #[error("part in this upload")]
     Part,
+    /// A node that is listed as lost.
+    #[error("lost node; `cholla status` lists them, and `cholla leave` retires a living one")]
+    LostNode,
 }
 
 impl Error {
@@ -320,6 +330,7 @@ impl Error {
             }
             Self::BrokenSeal | Self::TooManyUploads { .. } | Self::UpgradeAwaited => "unavailable",
             Self::FirstVotersAwaited(_) | Self::TooFewLogs | Self::RecordFull { .. } => "unavailable",
+            Self::VotersStopped(_) => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::WasRefused(refusal) => refusal.code(),
@@ -339,6 +350,7 @@ impl Error {
             self,
             Self::Unavailable
                 | Self::VotersAwaited(_)
+                | Self::VotersStopped(_)
                 | Self::Unfounded
                 | Self::FirstVotersAwaited(_)
                 | Self::LongerLog(_)

@@ -90,6 +90,21 @@ impl Member {
     }
 }
 
+/// A node that went without leaving, and has not come back.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct LostNode {
+    /// Its last incarnation, and its address.
+    pub peer: Peer,
+    /// Its data folder.
+    pub disk: DiskId,
+    /// Where it served HTTP.
+    pub url: String,
+    /// The name of its zone.
+    pub zone: String,
+    /// The time of day at which it was evicted.
+    pub since: Stamp,
+}
+
 /// Nodes that may all be lost together, such as those of a rack.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Zone<'a> {
@@ -709,4 +724,7 @@ pub struct Status {
     pub losses: u64,
     /// How safe the datasets are.
     pub copies: Copies,
+    /// The nodes that are lost and not forgotten, earliest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<LostNode>,
 }

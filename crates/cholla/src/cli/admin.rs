@@ -87,6 +87,10 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
     output.result(&server.client()?.status().await?, |status| {
         let nodes = count(status.nodes.len() as u64, "node");
         let mut text = format!("{nodes}; evaluations: {} running, {} queued", status.running, status.queued);
+        if !status.lost.is_empty() {
+            text +=
+                &format!("\nIt has lost {}, listed below.", count(status.lost.len() as u64, "other node"));
+        }
         text += &format!("\n{}", super::safety::describe(&status.can_lose));
         if !status.saved_twice && status.nodes.len() > 1 {
             text += "\nNot everything is saved twice yet: losing one disk can lose datasets or results.";
@@ -97,6 +101,9 @@ pub async fn status(server: Server, output: Output) -> Result<(), Failure> {
             text += "\nAn upgrade is under way: only the nodes of the build with the most threads take work.";
         }
         text += &format!("\n\n{}", node_table(status));
+        if !status.lost.is_empty() {
+            text += &format!("\n\n{}", super::lost::describe(&status.lost));
+        }
         if let Some(files) = super::aside::describe(&status.nodes) {
             text += &format!("\n\n{files}");
         }

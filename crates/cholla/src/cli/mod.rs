@@ -14,6 +14,7 @@ mod founding;
 mod given;
 mod local;
 mod loglik;
+mod lost;
 mod model;
 mod normal;
 mod output;
@@ -94,6 +95,8 @@ enum Command {
     Quota(quota::Options),
     /// Have a node hand over its work and leave the cluster (operators only)
     Leave(admin::LeaveOptions),
+    /// Take lost nodes that will not return off the status (operators only)
+    Forget(lost::Options),
     /// Copy every result and dataset of a running cluster into a folder (operators only)
     Backup(backup::BackupOptions),
     /// Begin a new cluster from a backup
@@ -169,6 +172,7 @@ fn run(command: Command, output: Output) -> Result<(), output::Failure> {
         Command::Token(options) => block_on(admin::token(options, output)),
         Command::Quota(options) => block_on(quota::run(options, output)),
         Command::Leave(options) => block_on(admin::leave(options, output)),
+        Command::Forget(options) => block_on(lost::forget(options, output)),
         Command::Backup(options) => block_on(backup::backup(options, output)),
         Command::Restore(options) => backup::restore(&options, output),
         Command::Recover(options) => founding::recover(&options, output),

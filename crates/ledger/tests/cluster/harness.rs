@@ -383,10 +383,10 @@ impl Cluster {
         }
     }
 
-    /// Checks that every waking node refuses for a good while, and names the voter that it waits for.
+    /// Checks that every waking node refuses for a good while, and names the stopped voter that it waits for.
     pub fn assert_awaits(&self, voter: usize) {
         self.assert_unavailable(TIMEOUT * 5);
-        let expected = Error::VotersAwaited(vec![self.address(voter)]);
+        let expected = Error::VotersStopped(vec![self.address(voter)]);
         for node in self.awake() {
             eventually("it says why", || (self.on(node, async |l| l.outage()) == expected).then_some(()));
         }

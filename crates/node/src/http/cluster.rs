@@ -20,7 +20,7 @@ const MOST_LISTED_BYTES: usize = 1 << 20;
 const FIT_BYTES: usize = 256;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(2);
-const VOTERS_TO_SPARE_ONE: usize = 3;
+pub(super) const VOTERS_TO_SPARE_ONE: usize = 3;
 
 /// Whether this node takes work. Needs no token.
 #[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
@@ -130,6 +130,7 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
             voters_are_moving: tolerance.voters_are_moving,
         },
         nodes,
+        lost: status.lost.iter().map(show_lost).collect(),
         queued: status.queued as u64,
         running: status.runs.len() as u64,
         fits: fits.iter().map(fits::listed).collect(),
@@ -158,7 +159,12 @@ pub async fn leave(
         None => false,
     };
     let status = app.ledger.status(&caller).await?;
-    let Some(member) = status.members.iter().find(|member| name(member) == id) else {
+    let Some(member) = status.members.iter().find(|member| name(member.peer.id) == id) else {
+        if !is_repeat && status.lost.iter().any(|lost| lost.peer.id == number) {
+            let why =
+                "this node is lost, so it cannot hand anything over; `cholla forget` takes it off the list";
+            return Err(Error::new(Code::NotFound, why));
+        }
         let gone = api::Node { id, leaving: true, silent: true, ..Default::default() };
         return if is_repeat { Ok(Json(gone)) } else { Err(not_found("node")) };
     };
@@ -178,8 +184,34 @@ pub async fn leave(
     Ok(Json(api::Node { leaving: true, ..show(member, &status, &gangs(&status), Some(Usage::default())) }))
 }
 
-fn name(member: &Member) -> String {
-    format!("{:016x}", member.peer.id)
+/// Take a lost node off the status and the metrics. It may still come back. For operators.
+#[utoipa::path(delete, path = "/v1/nodes/{id}", tag = "cluster", params(("id" = String, Path)),
+    responses((status = OK, body = api::ForgottenNode)))]
+pub async fn forget(
+    app: App,
+    Bearer(caller): Bearer,
+    Path(id): Path<String>,
+    Key(key): Key,
+) -> Reply<api::ForgottenNode> {
+    require_operator(&caller)?;
+    let number = u64::from_str_radix(&id, 16).map_err(|_| ledger::Error::NotFound(ledger::Kind::LostNode))?;
+    app.ledger.forget_node(&caller, key, number).await?;
+    tracing::info!(node = name(number), by = caller.owner, "forgot a lost node");
+    Ok(Json(api::ForgottenNode { id: name(number) }))
+}
+
+fn name(node: ledger::MemberId) -> String {
+    format!("{node:016x}")
+}
+
+fn show_lost(lost: &ledger::LostNode) -> api::LostNode {
+    api::LostNode {
+        id: name(lost.peer.id),
+        address: lost.peer.address.to_string(),
+        url: lost.url.clone(),
+        zone: lost.zone.clone(),
+        since: lost.since / 1000,
+    }
 }
 
 /// How many gangs each node is in.
@@ -209,7 +241,7 @@ fn show(
     let Usage { busy_seconds, peak_rss_bytes, bytes_sent, bytes_received, set_aside } =
         usage.unwrap_or_default();
     api::Node {
-        id: name(member),
+        id: name(member.peer.id),
         address: address.to_string(),
         url: member.profile.url.clone(),
         zone: member.zone().to_string(),

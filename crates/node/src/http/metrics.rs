@@ -14,6 +14,7 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::app::{App, Exchange, Requests};
+use super::cluster::VOTERS_TO_SPARE_ONE;
 use super::extract::{Bearer, operator};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -96,6 +97,8 @@ pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     let can_lose = app.ledger.tolerance().await?;
     let members = || status.members.iter();
     let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
+    // A lost voter soon gives up its seat. If that leaves no voter to spare, the seat counts until it is filled or forgotten.
+    let voters = status.voters.len().max(VOTERS_TO_SPARE_ONE.min(living_voters + status.lost.len()));
     let counters = [
         ("saved_evaluations", "Evaluations with an answer", status.saved),
         ("failed_evaluations", "Evaluations refused or cancelled", status.failed),
@@ -103,7 +106,8 @@ pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     ];
     let gauges = [
         ("nodes", "Living nodes", status.members.len() as u64),
-        ("voters", "Nodes that keep the ledger, living or not", status.voters.len() as u64),
+        ("missing_nodes", "Lost nodes that are neither back nor forgotten", status.lost.len() as u64),
+        ("voters", "Nodes that keep the ledger, or should for it to spare one, living or not", voters as u64),
         ("living_voters", "Those of them that are alive", living_voters as u64),
         ("can_lose_nodes", "Any this many nodes could be lost at once", can_lose.nodes as u64),
         ("can_lose_neighbours", "Or this many with neighbouring addresses", can_lose.neighbours as u64),

@@ -82,6 +82,7 @@ fn router() -> Router<App> {
         .routes(routes!(cluster::ready))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::leave))
+        .routes(routes!(cluster::forget))
         .routes(routes!(backup::copy_ledger))
         .routes(routes!(backup::copy_dataset))
         .routes(routes!(backup::release_hold))

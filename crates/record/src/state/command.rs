@@ -142,6 +142,12 @@ impl Command {
         matches!(self, Self::Client { order: Order::NoteRefusal(_), .. })
     }
 
+    /// Whether it may be logged only after [`Self::AdoptFormat22`].
+    pub fn needs_format_22(&self) -> bool {
+        let (Self::Client { order, .. } | Self::Bearer { order, .. }) = self else { return false };
+        matches!(order, Order::ForgetNode(_))
+    }
+
     /// The bytes in those of its parts whose length a client decides.
     pub fn bulk(&self) -> usize {
         match self {
@@ -217,6 +223,8 @@ pub enum Order {
     CancelUpload(UploadId),
     /// A node has refused the request with this key. Only the key is recorded.
     NoteRefusal(Refusal),
+    /// Takes a node off the list of those that are lost.
+    ForgetNode(MemberId),
 }
 
 /// Makes an order take effect once.

@@ -50,6 +50,7 @@ impl State {
         }
         self.missing.remove(&address);
         self.fill_absence(&member);
+        self.unlist_as_lost(&member);
         self.by_address.insert(address, id);
         self.by_disk.insert(member.disk, id);
         let (runs, drives, fetches) = Default::default();
@@ -134,6 +135,7 @@ impl State {
         }
         self.missing.insert(enrolled.member.peer.address);
         self.losses += 1;
+        self.list_as_lost(id);
         self.lose_from_runs(id);
         self.strike_off(id);
     }

@@ -17,6 +17,7 @@ mod kept;
 mod keys;
 mod load;
 mod loans;
+mod lost;
 mod members;
 mod needs;
 mod numbering;
@@ -85,6 +86,9 @@ pub struct State {
     by_disk: BTreeMap<DiskId, MemberId>,
     /// Where members were lost. The leader calls there, in case one is back with no idea whom to ask.
     missing: BTreeSet<SocketAddr>,
+    /// Earliest first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    lost: Vec<LostNode>,
 
     tokens: tokens::Tokens,
     keys: keys::Keys,
@@ -309,6 +313,7 @@ impl State {
             }
             Order::CancelEvaluation(place) => self.cancel_evaluation(caller, place),
             Order::SetQuotas { owner, changes } => self.set_quotas(caller, owner, changes),
+            Order::ForgetNode(id) => self.forget_node(caller, id),
             Order::NoteDismissal(_) => require_operator(caller).map(|()| keys::Subject::Nothing),
             Order::NoteRefusal(refusal) => Ok(keys::Subject::Refused(refusal)),
         }
@@ -348,6 +353,7 @@ impl State {
         self.restart_with(voters);
         self.tokens.revoke_all();
         self.missing.clear();
+        self.lost.clear();
     }
 
     /// The time of day that a `stamp` now stands for.

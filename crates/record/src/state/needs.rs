@@ -44,7 +44,7 @@ impl State {
                 return Need::Growth;
             }
             RecordDataset(_) | RecordPart(..) | FinishUpload(..) => return Need::Outcome,
-            IssueToken { .. } | SetQuotas { .. } | NoteDismissal(_) | NoteRefusal(_) => false,
+            IssueToken { .. } | SetQuotas { .. } | NoteDismissal(_) | NoteRefusal(_) | ForgetNode(_) => false,
             RevokeToken(id) => {
                 caller.role == Role::Operator && self.tokens.get(id).is_ok_and(|it| !it.revoked)
             }

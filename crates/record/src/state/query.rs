@@ -270,6 +270,7 @@ impl State {
             failed: self.failed,
             losses: self.losses,
             copies: self.count_copies(),
+            lost: self.lost.clone(),
         }
     }
 
