@@ -200,7 +200,7 @@ pub struct Fit {
     /// Once it is done: whether the optimizer met its tolerance.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub converged: Option<bool>,
-    /// Once it is done: coefficients, standard errors and AIC.
+    /// The mean that was asked for and, once it is done, coefficients, standard errors and AIC.
     #[serde(flatten)]
     pub inference: Inference,
     /// What to know before trusting the estimate.

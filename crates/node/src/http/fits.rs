@@ -325,10 +325,13 @@ fn outline(fit: &ledger::Fit) -> Fit {
 
 fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { transform, noise, replicate, effects, nugget_by, centre, data, .. } =
+    let Optimize { transform, noise, replicate, effects, nugget_by, centre, data, mean, .. } =
         spec.unwrap_or_default();
     let effects = effects.filter(|it| *it != Effects::Automatic);
-    let open = Fit { transform, noise, replicate, effects, nugget_by, centre, data, ..outline(fit) };
+    // It says whether the best log-likelihood so far is a restricted one.
+    let inference = api::Inference { mean, ..Default::default() };
+    let open =
+        Fit { transform, noise, replicate, effects, nugget_by, centre, data, inference, ..outline(fit) };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {

@@ -1,10 +1,13 @@
 // The figures at the top, and the nodes. Rates are differences between two looks at the nodes' counters.
 
-import { $, bar, bytes, count, fillList, fillTable, get, mark, percent, sum, whole } from "./common.js";
+import { $, bar, bytes, count, date, element, fillList, fillTable, get, mark, percent, sum, whole } from "./common.js";
 
 /** Rates are taken over this many refreshes. */
 const WINDOW = 5;
+const TITLES = ["Node", "Health", "URL", "Zone", "Ledger", "Workers", "Busy", "Gangs", "Peak memory", "Sending", "Sent", "Received"];
 const looks = [];
+/** The nodes of the last status. */
+let listed = { lost: [], nodes: [] };
 
 export async function refreshCluster() {
   const [status, totals] = await Promise.all([get("status"), get("runs")]);
@@ -15,26 +18,36 @@ export async function refreshCluster() {
   const nodes = status.nodes.map((node) => ({ ...node, rates: rates(node) }));
   const measured = nodes.filter((node) => node.rates);
   const busy = sum(measured.map((node) => node.rates.busy * node.threads)) / sum(measured.map((node) => node.threads));
-  fillList($("figures"), {
-    "Nodes answering": `${whole(heard.length)} of ${whole(nodes.length)}`,
-    "Can lose": status.can_lose.zones ? count(status.can_lose.zones, "zone") : count(status.can_lose.nodes, "node"),
-    "Workers idle": measured.length ? percent(1 - busy) : "–",
-    "Between nodes": measured.length ? `${bytes(sum(measured.map((node) => node.rates.sent)))}/s` : "–",
-    Running: whole(status.running),
-    Queued: whole(status.queued),
-    "Saved / failed": `${whole(totals.saved)} / ${whole(totals.failed)}`,
-  });
+  const all = nodes.length + status.lost.length;
+  const answering = element("span", { className: heard.length < all ? "bad" : "" }, `${whole(heard.length)} of ${whole(all)}`);
+  fillList($("figures"), [
+    ["Nodes answering", answering],
+    ["Can lose", status.can_lose.zones ? count(status.can_lose.zones, "zone") : count(status.can_lose.nodes, "node")],
+    ["Workers idle", measured.length ? percent(1 - busy) : "–"],
+    ["Between nodes", measured.length ? `${bytes(sum(measured.map((node) => node.rates.sent)))}/s` : "–"],
+    ["Running", whole(status.running)],
+    ["Queued", whole(status.queued)],
+    ["Saved / failed", `${whole(totals.saved)} / ${whole(totals.failed)}`],
+  ]);
   $("queue-title").textContent = `${whole(status.running)} running, ${whole(status.queued)} waiting for nodes`;
   const workers = count(sum(nodes.map((node) => node.threads)), "worker");
   const risk = status.nodes.length > 1 ? "not everything is saved twice yet" : "one disk only: nothing is saved twice";
   const warning = status.saved_twice ? "" : ` · ${risk}`;
   $("nodes-title").textContent = `${workers} · ${count(totals.nodes_lost, "node")} lost so far${warning}`;
 
-  nodes.sort((a, b) => b.silent - a.silent || a.address.localeCompare(b.address, "en", { numeric: true }));
-  const titles = ["Node", "Zone", "Health", "Ledger", "Workers", "Busy", "Gangs", "Peak memory", "Sending", "Sent", "Received"];
-  fillTable($("nodes"), titles, nodes.map(row), "");
+  nodes.sort((a, b) => b.silent - a.silent || a.url.localeCompare(b.url, "en", { numeric: true }));
+  listed = { lost: status.lost.reverse(), nodes };
+  fillTable($("nodes"), TITLES, [...listed.lost.map(lostRow), ...nodes.map(row)], "");
+  $("lost-note").hidden = !status.lost.length;
   // A status asks every node, so a large cluster is asked less often.
   return 1 + nodes.length / 100;
+}
+
+/** Takes back what the page has said of the present, once the cluster has failed to answer. */
+export function doubtCluster() {
+  $("figures").querySelectorAll("dd").forEach((figure) => figure.replaceChildren("unknown"));
+  const unknown = listed.nodes.map((node) => bareRow(node, mark("idle", "unknown")));
+  fillTable($("nodes"), TITLES, [...listed.lost.map(lostRow), ...unknown], "");
 }
 
 function rates(node) {
@@ -44,12 +57,20 @@ function rates(node) {
   return { busy: Math.min(1, rate("busy_seconds") / node.threads), sent: rate("bytes_sent") };
 }
 
+function bareRow({ id, url, zone }, health) {
+  const known = [id, health, url, zone];
+  return { key: id, cells: TITLES.map((_, column) => known[column] ?? "") };
+}
+
+const lostRow = (node) => bareRow(node, Object.assign(mark("bad", "lost"), { title: `since ${date(node.since)}` }));
+
 function row(node) {
   const known = (size) => (node.silent ? "–" : bytes(size));
   const cells = [
-    node.address,
-    node.zone,
+    node.id,
     node.silent ? mark("bad", "silent") : node.leaving ? mark("wary", "leaving") : mark("good", "up"),
+    node.url,
+    node.zone,
     node.role === "other" ? "" : node.role,
     node.threads,
     node.rates ? bar(node.rates.busy) : "–",
@@ -59,5 +80,5 @@ function row(node) {
     known(node.bytes_sent),
     known(node.bytes_received),
   ];
-  return { cells };
+  return { key: node.id, cells };
 }

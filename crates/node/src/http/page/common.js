@@ -5,15 +5,25 @@ export const $ = (id) => document.getElementById(id);
 /** Longer than a node takes to say that it has no quorum. */
 const PATIENCE_MS = 15000;
 
-/** The answer to a GET, as JSON or text. A refusal is thrown, with its `code`. */
+const NO_ANSWER = { code: "no_answer", message: "This node does not answer. Any other serves the same page." };
+const NO_QUORUM = "This node finds no quorum: too few of the cluster's voters answer it. Try another node's page.";
+const ODD_TOKEN = { code: "unauthorized", message: "No token has curly quotes or accents. Paste the token alone." };
+
+/** The answer to a GET, as JSON or text. Any failure is thrown as a `code` and a `message` for the user. */
 export async function get(path, signal = AbortSignal.timeout(PATIENCE_MS)) {
-  const response = await fetch(`v1/${path}`, {
-    headers: { Authorization: `Bearer ${sessionStorage.token}` },
-    signal,
-  });
-  const body = await (response.headers.get("Content-Type") === "application/json" ? response.json() : response.text());
-  if (!response.ok) throw body.error ?? new Error(response.statusText);
-  return body;
+  if (/[^ -~]/.test(sessionStorage.token)) throw ODD_TOKEN;
+  const ask = async () => {
+    const response = await fetch(`v1/${path}`, { headers: { Authorization: `Bearer ${sessionStorage.token}` }, signal });
+    const isJson = response.headers.get("Content-Type") === "application/json";
+    return [response.ok, await (isJson ? response.json() : response.text())];
+  };
+  const [isAnswer, body] = await ask().catch(() => Promise.reject(NO_ANSWER));
+  if (isAnswer) return body;
+  if (!body.error) throw NO_ANSWER;
+  const { code, message } = body.error;
+  // The API's own words for this are advice to programs, on how to retry.
+  if (message.startsWith("the cluster has no quorum;")) throw { code, message: NO_QUORUM };
+  throw { code, message: message.replace(/^./, (first) => first.toUpperCase()) };
 }
 
 /** The same, or nothing if it has been deleted since it was listed, as a prediction's fit soon is. */
@@ -25,33 +35,54 @@ export function element(tag, properties, ...children) {
   return made;
 }
 
-/** Fills a table. A row is `{cells}`, with `choose` and `chosen` if it can be picked. */
+/**
+ * Fills a table. A row is `{key, cells}`, with `choose` and `chosen` if it can be picked.
+ * Rows and cells are updated in place, so that a refresh takes away neither the focus nor a click that has begun.
+ */
 export function fillTable(table, titles, rows, ifEmpty) {
-  const line = ({ cells, choose, chosen }) => {
-    const row = element("tr", {}, ...cells.map((cell) => element("td", {}, cell)));
-    // Not on click: the row may be replaced before the button is released.
-    const handlers = { onpointerdown: choose, onkeydown: (event) => event.key === "Enter" && choose() };
-    if (choose) Object.assign(row, handlers, { tabIndex: 0, ariaCurrent: chosen ? "true" : null });
+  const earlier = new Map([...table.rows].map((row) => [row.dataset.key, row]));
+  const line = ({ key, cells, choose, chosen }) => {
+    const row = earlier.get(key) ?? element("tr", {}, ...cells.map(() => element("td", {})));
+    row.dataset.key = key;
+    cells.forEach((cell, column) => {
+      const fresh = element("td", {}, cell);
+      if (!fresh.isEqualNode(row.cells[column])) row.cells[column].replaceChildren(...fresh.childNodes);
+    });
+    const onkeydown = (event) => {
+      if (event.key === "Enter") choose();
+    };
+    if (choose) Object.assign(row, { onclick: choose, onkeydown, tabIndex: 0, ariaCurrent: chosen ? "true" : null });
     return row;
   };
-  const focused = [...table.rows].indexOf(document.activeElement);
   const none = element("tr", {}, element("td", { colSpan: titles.length, className: "quiet" }, ifEmpty));
-  const head = element("tr", {}, ...titles.map((title) => element("th", {}, title)));
-  table.replaceChildren(head, ...(rows.length ? rows.map(line) : [none]));
-  table.rows[focused]?.focus({ preventScroll: true });
+  const head = table.rows[0] ?? element("tr", {}, ...titles.map((title) => element("th", {}, title)));
+  const wanted = [head, ...(rows.length ? rows.map(line) : [none])];
+  const focused = document.activeElement;
+  const kept = new Set(wanted);
+  [...table.rows].filter((row) => !kept.has(row)).forEach((row) => row.remove());
+  wanted.forEach((row, place) => row === table.children[place] || table.insertBefore(row, table.children[place] ?? null));
+  // A row that has changed places has lost the focus.
+  if (kept.has(focused) && focused !== document.activeElement) focused.focus({ preventScroll: true });
 }
 
+/** Each entry is a name and its value, and then any remarks. */
 export function fillList(list, entries) {
-  const entry = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
-  list.replaceChildren(...Object.entries(entries).map(entry));
+  const entry = ([name, value, ...remarks]) => {
+    const small = remarks.filter(Boolean).map((remark) => element("small", {}, remark));
+    return element("div", {}, element("dt", {}, name), element("dd", {}, value, ...small));
+  };
+  list.replaceChildren(...entries.map(entry));
 }
 
 export function bar(share) {
   const filled = element("i", {});
   filled.style.width = percent(share);
-  return element("span", {}, element("span", { className: "bar" }, filled), percent(share));
+  return element("span", { className: "share" }, element("span", { className: "bar" }, filled), percent(share));
 }
 
+/** People count evaluations from 1, here as in the shell. The API's `seq` is from 0. */
+export const ordinal = (seq) => seq + 1;
+export const date = (seconds) => new Date(1000 * seconds).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 export const mark = (mood, text) => element("span", { className: `mark ${mood}` }, text);
 export const percent = (share) => `${Math.round(100 * share)}%`;
 export const whole = (number) => number.toLocaleString("en");

@@ -1,8 +1,8 @@
 // Signs in, and refreshes each part of the page for as long as it is in view.
 
 import { $, get } from "./common.js";
-import { refreshCluster } from "./cluster.js";
-import { refreshFits } from "./fits.js";
+import { doubtCluster, refreshCluster } from "./cluster.js";
+import { followAddress, refreshFits } from "./fits.js";
 import { refreshTiles } from "./tiles.js";
 
 const sleep = (seconds) => new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
@@ -18,9 +18,11 @@ async function keepFresh(refresh) {
         pause = await refresh();
         troubles.delete(refresh);
       } catch (error) {
-        if (error.code === "unauthorized") return signOut();
-        if (!error.code) console.warn(error);
-        troubles.set(refresh, error.code ? error.message : "This node does not answer. Any other serves the same page.");
+        if (!("token" in sessionStorage)) return;
+        if (error.code === "unauthorized") return signOut(error.message);
+        if (["no_answer", "unavailable"].includes(error.code)) doubtCluster();
+        if (!error.code) console.error(error);
+        troubles.set(refresh, error.code ? error.message : "A part of this page could not be drawn. Reload it.");
         pause = 2;
       }
       $("trouble").textContent = troubles.values().next().value ?? "";
@@ -30,8 +32,10 @@ async function keepFresh(refresh) {
   }
 }
 
-function signOut() {
+/** Reloading clears the page of this token's work. The form then says `why`. */
+function signOut(why) {
   sessionStorage.clear();
+  sessionStorage.why = why;
   location.reload();
 }
 
@@ -40,12 +44,13 @@ function show(signedIn) {
   $("sign-out").hidden = document.querySelector("main").hidden = !signedIn;
 }
 
-$("sign-out").onclick = signOut;
+$("sign-out").onclick = () => signOut("");
 $("sign-in").onsubmit = async (event) => {
   event.preventDefault();
   sessionStorage.token = $("token").value.trim();
   try {
     await get("runs");
+    $("trouble").textContent = "";
     show(true);
   } catch (error) {
     sessionStorage.clear();
@@ -53,12 +58,22 @@ $("sign-in").onsubmit = async (event) => {
   }
 };
 
-// The address that `cholla fit` prints may hold a token, which should not stay in the browser's history.
-const asked = new URLSearchParams(location.hash.slice(1));
-if (asked.has("token")) {
+/** The address that `cholla fit` prints may hold a token, which should not stay in the browser's history. */
+function takeTokenFromAddress() {
+  const asked = new URLSearchParams(location.hash.slice(1));
+  if (!asked.has("token")) return false;
   sessionStorage.token = asked.get("token");
   asked.delete("token");
   history.replaceState(null, "", `#${asked}`);
+  return true;
 }
+
+addEventListener("hashchange", () => {
+  if (takeTokenFromAddress()) location.reload();
+  else if ("token" in sessionStorage) followAddress();
+});
+takeTokenFromAddress();
+$("trouble").textContent = sessionStorage.why ?? "";
+delete sessionStorage.why;
 show("token" in sessionStorage);
 [refreshCluster, refreshFits, refreshTiles].forEach(keepFresh);

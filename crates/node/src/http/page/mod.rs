@@ -7,7 +7,7 @@ use axum::routing::get;
 use super::app::App;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("icon.svg")),
@@ -15,6 +15,8 @@ const FILES: [(&str, &str, &str); 8] = [
     ("/page/common.js", SCRIPT, include_str!("common.js")),
     ("/page/cluster.js", SCRIPT, include_str!("cluster.js")),
     ("/page/fits.js", SCRIPT, include_str!("fits.js")),
+    ("/page/card.js", SCRIPT, include_str!("card.js")),
+    ("/page/chart.js", SCRIPT, include_str!("chart.js")),
     ("/page/tiles.js", SCRIPT, include_str!("tiles.js")),
 ];
 

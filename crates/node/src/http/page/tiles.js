@@ -1,6 +1,6 @@
 // The evaluations under way, and the tile map of one of them.
 
-import { $, bar, count, element, fillTable, get, getIfThere, mark, percent, whole } from "./common.js";
+import { $, bar, count, element, fillTable, get, getIfThere, mark, ordinal, percent, whole } from "./common.js";
 
 /** By the API's letters. Each has a colour of that name in the style sheet. */
 const KINDS = [["d", "double"], ["s", "single"], ["h", "half"], ["b", "bfloat"], ["0", "dropped"], [".", "unfinished"]];
@@ -32,7 +32,8 @@ export async function refreshTiles() {
   ]);
 
   const row = (run) => ({
-    cells: [run.fit, run.seq, whole(run.n), run.method ?? "", run.nodes, progress(run)],
+    key: path(run),
+    cells: [run.fit, ordinal(run.seq), whole(run.n), run.method ?? "", run.nodes, progress(run)],
     chosen: run === shown,
     choose: () => (followed = run),
   });
@@ -42,7 +43,7 @@ export async function refreshTiles() {
     drawn = shown.method === "multiscale" ? "its coarse matrix" : "it";
     const sampled = map.rows.length < map.tiles ? `, sampled to ${map.rows.length}` : "";
     const waiting = shown.now?.waiting_for ? ` Waiting for ${shown.now.waiting_for}.` : "";
-    $("run-title").textContent = `fit ${shown.fit}, evaluation ${shown.seq}, on ${count(shown.nodes, "node")}`;
+    $("run-title").textContent = `fit ${shown.fit}, evaluation ${ordinal(shown.seq)}, on ${count(shown.nodes, "node")}`;
     const side = `${count(map.tiles, "tile")} a side${sampled}, by the precision each is kept in.`;
     $("run-note").textContent = `${SUBJECTS[shown.method] ?? ""}${side}${waiting}`;
   } else if (!shown) {
