@@ -23,8 +23,8 @@ import maps
 import numpy as np
 import pandas as pd
 from cluster import Cluster, wait_until
-from reference import correlation
 from r_package import r_library
+from reference import correlation
 from regression import open_fit
 
 FIELD = {"variance": 0.25, "range": 0.08, "smoothness": 0.5, "nugget": 0.05}

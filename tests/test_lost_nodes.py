@@ -35,11 +35,11 @@ def test_a_dead_leader_of_three_stays_in_view_until_it_is_back(tmp_path):
         def assert_in_view():
             for node in living:
                 (shown,) = lost(cluster, node).values()
-                assert shown == {name: leader[name] for name in ("id", "address", "url", "zone")} | {"since": shown["since"]}
-                assert began - 60 < shown["since"] < time.time() + 60
+                assert began - 60 < shown.pop("since") < time.time() + 60
+                assert shown == {name: leader[name] for name in ("id", "address", "url", "zone")}
                 assert is_quorum_at_risk(cluster, node) and metric(cluster, "cluster_missing_nodes", node) == 1
-                (line,) = (line for line in command(cluster, node, "status").stdout.split("LOST NODE")[1].splitlines() if "http" in line)
-                assert line.split()[:2] == [leader["id"], leader["url"]]
+                table = command(cluster, node, "status").stdout.split("LOST NODE")[1]
+                assert table.splitlines()[1].split()[:2] == [leader["id"], leader["url"]]
 
         wait_until(lambda: lost(cluster, living[0]), "the eviction")
         wait_until(lambda: cluster.request("GET", "/v1/ready", node=living[0])["voters"] == 2, "the loss of its seat")
@@ -65,7 +65,7 @@ def test_a_replaced_machine_is_listed_until_it_is_forgotten_and_one_that_left_is
 
         for node in 2, 1:
             cluster.kill(node)
-            wait_until(lambda: cluster.urls[node] in lost(cluster, 0), "the eviction")
+            wait_until(lambda node=node: cluster.urls[node] in lost(cluster, 0), "the eviction")
             cluster.grow()
             wait_until(lambda: not is_quorum_at_risk(cluster, 0), "the newcomer's vote")
         assert list(lost(cluster, 0)) == [cluster.urls[2], cluster.urls[1]]

@@ -16,8 +16,10 @@ def test_the_correlation_is_right_at_every_distance(nu):
     distances = [*10.0 ** np.arange(-300, 4, 3), 1e40, 1e300]
     with mpmath.workdps(40):
         order = mpmath.mpf(nu)
-        wanted = [float(2 ** (1 - order) / mpmath.gamma(order) * mpmath.mpf(x) ** order * mpmath.besselk(order, x)) for x in distances]
-    np.testing.assert_allclose(correlation(np.array([0, *distances], np.longdouble), nu), [1, *wanted], rtol=0, atol=1e-13)
+        scale = 2 ** (1 - order) / mpmath.gamma(order)
+        wanted = [float(scale * mpmath.mpf(x) ** order * mpmath.besselk(order, x)) for x in distances]
+    found = correlation(np.array([0, *distances], np.longdouble), nu)
+    np.testing.assert_allclose(found, [1, *wanted], rtol=0, atol=1e-13)
 
 
 @pytest.mark.parametrize("nu", SMOOTHNESSES)
@@ -25,5 +27,5 @@ def test_a_site_is_wholly_correlated_with_itself_in_each_reference(nu):
     table = pd.DataFrame({"x": [0.0, 0.0, 0.3], "y": [0.0, 0.0, 0.4], "value": [1.0, 2.0, 3.0]})
     point = {"variance": 2, "range": 1, "smoothness": nu, "nugget": 0.5}
     assert Mixed(table, point).sigma[0, :2].tolist() == [2.5, 2]
-    network = point | dict.fromkeys(["time_range", "static_variance", "drift_variance", "drift_range", "effect_variance"], 1)
-    assert parts(table[["x", "y"]], 1, network)[0][0, :2].tolist() == [1, 1]
+    others = dict.fromkeys(["time_range", "static_variance", "drift_variance", "drift_range", "effect_variance"], 1)
+    assert parts(table[["x", "y"]], 1, point | others)[0][0, :2].tolist() == [1, 1]

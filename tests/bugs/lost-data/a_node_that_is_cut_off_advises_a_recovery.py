@@ -1,7 +1,7 @@
 """A node that could not hear every voter advised `cholla recover --accept-loss`, while the others went on working.
 
-A follower of five restarts while it is cut off: from the leader and one more voter, or from all with the leader in its rack, or
-from all by a firewall that refuses connections. Its log and its refusals must name the voters that it misses, and must advise
+A follower of five restarts while it is cut off: from the leader and one more voter, or from all with the leader in its
+rack, or from all by a firewall that refuses connections. It must name the voters that it misses, and must advise
 nothing that gives up data. Once the network has healed, it joins by itself.
 """
 
