@@ -40,7 +40,7 @@ drop1.cholla <- function(object, ...) {
   }
   tails <- lapply(seq_len(nrow(table))[-1], tail)
   table[["Pr(>Chi)"]] <- c(NA, p_values(tails))
-  attr(table, "heading") <- c(attr(table, "heading"), withheld_notes(rownames(table)[-1], tails))
+  attr(table, "heading") <- c(attr(table, "heading"), withheld_notes(rownames(table)[-1], tails), sprintf("Warning: %s", warnings_of(object)))
   table
 }
 
@@ -63,7 +63,7 @@ wald_tests <- function(fit) {
   df <- tabulate(term, length(labels))[seq_along(labels)]
   table <- data.frame(Df = df, Chisq = chisq, row.names = labels)
   tails <- lapply(seq_along(labels), function(index) wald_tail(fit, term == index, chisq[index]))
-  heading <- c("Wald tests of the mean's terms, each given the others\n", withheld_notes(labels, tails))
+  heading <- c("Wald tests of the mean's terms, each given the others\n", withheld_notes(labels, tails), sprintf("Warning: %s", warnings_of(fit)))
   as_anova(table, p_values(tails), heading)
 }
 
@@ -110,6 +110,7 @@ ratio_tests <- function(fits) {
   table[c("Df", "Chisq")] <- list(column("df"), column("statistic"))
   formulas <- vapply(fits, function(fit) deparse1(stats::formula(fit)), "")
   notes <- Map(function(test, nth) sprintf("Models %d and %d: %s", nth, nth + 1, test$remarks), tests, seq_along(tests))
+  notes <- c(notes, sprintf("Model %d has not converged.", which(!vapply(fits, `[[`, NA, "converged"))))
   as_anova(table, column("p"), c("Likelihood-ratio tests\n", sprintf("Model %d: %s", seq_along(fits), formulas), unlist(notes)))
 }
 
@@ -194,8 +195,9 @@ is_special_case <- function(small, large, held) {
   beyond <- qr.resid(qr(cbind(0, stats::model.matrix(large))), cbind(mean, offset))
   # Each covariance in time means something else by `time_range`.
   in_time <- function(fit) intersect(strsplit(c(fit[["covariance"]], "")[1], ",")[[1]], c("network", "separable", "spacetime"))
+  centre <- function(fit) if ("angle" %in% names(fit$parameters) && !is.null(fit$spatial[["centre"]])) as.double(fit$spatial$centre)
   all(names(small$parameters) %in% names(large$parameters)) && identical(marks(small), marks(large)) &&
-    identical(in_time(small), in_time(large)) &&
+    identical(in_time(small), in_time(large)) && (is.null(centre(small)) || identical(centre(small), centre(large))) &&
     identical(small$spatial[["transform"]], large$spatial[["transform"]]) &&
     small$spatial$geographic == large$spatial$geographic && isTRUE(all(held[names(binding)] == binding)) &&
     all(colSums(beyond^2) <= 1e-14 * colSums(cbind(mean, offset)^2))

@@ -68,7 +68,7 @@ like_stars <- function(cube, columns) {
 stars_as_table <- function(map) {
   cells <- stars_source(map)
   table <- data.frame(x = cells$sites[, 1], y = cells$sites[, 2], cells$frame, check.names = FALSE)
-  structure(table, crs = cells$crs, class = c("cholla_prediction", "data.frame"))
+  structure(marked_like(table, map), crs = cells$crs, class = c("cholla_prediction", "cholla_marked", "data.frame"))
 }
 
 # Regions or weights for a map on the same grid.

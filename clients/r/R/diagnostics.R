@@ -65,7 +65,7 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   draws <- with_output(c("simulate", paste0("--", chartr("_", "-", names(flags)), "=", flags)), utils::read.csv)
   draws <- as.data.frame(to_value(object, to_gaussian(object, as.matrix(draws)) + linear_mean(object)))
   dimnames(draws) <- list(rownames(object$spatial$frame), paste0("sim_", seq_len(nsim)))
-  structure(draws, seed = if (is.null(seed)) state else structure(seed, kind = as.list(RNGkind())))
+  structure(with_warnings(draws, warnings_of(object)), seed = if (is.null(seed)) state else structure(seed, kind = as.list(RNGkind())))
 }
 
 #' @rdname fitted.cholla

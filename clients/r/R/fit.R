@@ -79,20 +79,20 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]])), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
-    name = iconv(enc2utf8(deparse1(stats::formula(model$terms))), "UTF-8", "UTF-8", sub = "byte"),
+    name = as_utf8(deparse1(stats::formula(model$terms))),
     fixed = some_parameters(fixed, covariance), start = some_parameters(start, covariance),
     standard_errors = standard_errors, max_evaluations = max_evaluations, precision = match.arg(precision),
     method = as_method(method), information = match.arg(information), intervals = I(as.character(intervals)),
     level = level, test = some_parameters(test, covariance), product = as_product(product)
   )
-  refuse_other_owners(c(optimize$fixed, optimize$test), model)
+  transfer_estimates(cluster, c(optimize$fixed, optimize$test), model, covariance$name)
   # Only cholla_delete() ends it.
   loan <- new_loan()
   fit <- naming_own_rows(model, follow(cluster, start_fit(cluster, model, optimize, loan), progress))
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
-  note_owners(structure(class = "cholla", list(
+  remember_estimates(structure(class = "cholla", list(
     call = without_token(with_effects_apart(match.call(), split), cluster), terms = model$terms, na.action = model$na.action, spatial = model,
     domains = stats::setNames(covariance$parameters, covariance$names)[names(fit$parameters)],
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
@@ -100,7 +100,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
     loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
     surplus = fit[["surplus"]], evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster),
-    had_random_term = split$had_term, loan = loan, memo = new.env(parent = emptyenv())
+    meaning = as_record(fit[["meaning"]]), had_random_term = split$had_term, loan = loan, memo = new.env(parent = emptyenv())
   )))
 }
 
@@ -127,6 +127,7 @@ as_method <- function(method) if (!is.null(method)) match.arg(method, c("cholesk
 as_product <- function(product) if (!is.null(product)) match.arg(product, c("far_field", "every_entry"))
 
 start_fit <- function(cluster, model, optimize, loan = NULL) {
+  optimize$data <- list(meaning = meaning_of(model, optimize$covariance))
   request(cluster, "POST", "/v1/fits", list(dataset = upload(cluster, model, loan), optimize = c(optimize, mark_fields(model))))
 }
 

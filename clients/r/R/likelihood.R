@@ -43,7 +43,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   function(parameters, strict = FALSE, gradient = FALSE) {
     covariance <- with_effects(covariance, has_effects(model) || "effect_variance" %in% c(names(parameters), colnames(parameters)))
     points <- as_points(parameters, covariance)
-    for (row in seq_len(nrow(points))) refuse_other_owners(points[row, ], model)
+    for (row in seq_len(nrow(points))) transfer_estimates(cluster, points[row, ], model, covariance$name)
     inside <- which(strict | in_domain(points, covariance))
     requests <- lapply(inside, function(row) {
       c(mark_fields(model), list(

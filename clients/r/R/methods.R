@@ -90,7 +90,7 @@ report <- function(fit, parameters, print_mean, digits) {
 #' @export
 coef.cholla <- function(object, which = c("mean", "covariance"), ...) {
   chkDots(...)
-  switch(match.arg(which), mean = object$coefficients, covariance = note_owners(object)$parameters)
+  switch(match.arg(which), mean = object$coefficients, covariance = remember_estimates(object)$parameters)
 }
 
 #' @rdname summary.cholla
@@ -129,6 +129,7 @@ confint.cholla <- function(object, parm, level = 0.95, which = c("mean", "covari
   known <- c(names(object$coefficients), names(object$parameters))
   if (!all(parm %in% known)) invalid("`parm` must be among ", toString(known))
   quantiles <- tail_quantiles(level)
+  if (any((parm %in% own) == (which == "mean"))) warnings_of(object)
   # A covariate may be called `range`.
   is_mean <- (parm %in% own) == (which == "mean")
   wald <- function(name) object$coefficients[[name]] + mean_quantiles(object, name, level) * sqrt(object$vcov$mean[name, name])

@@ -35,7 +35,8 @@ LOG_COLUMNS <- c("log_mean", "log_variance")
 #'   bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
 #'   that of a new measurement. For points it returns points, and for a raster a raster. [cholla_write()] writes GeoTIFF and NetCDF.
 #'   Under `transform = "log"` all is in the value's own units, but for the further columns `log_mean` and `log_variance`. The
-#'   nugget then adds to the latter.
+#'   nugget then adds to the latter. The attribute `scale` is `"value"`, or else the formula's response, such as `log(value)`.
+#'   The attribute `warnings` says if the fit has not converged.
 #' @importFrom stats predict
 #' @importFrom grDevices hcl.colors
 #' @export
@@ -50,8 +51,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   if (is.null(cluster)) cluster <- recall(object$cluster)
   if (!is.null(data)) object <- with_other_data(object, data, cluster)
   model <- object$spatial
-  response <- transformed_response(model$terms)
-  if (!is.null(limit)) check_scale(response, scale, "a limit in the value's units would give a wrong chance")
+  if (!is.null(limit)) check_scale(scale_of(model$terms), scale, "a limit in the value's units would give a wrong chance")
   use_reader(cluster, utils::modifyList(as.list(model[["reading"]]), reading_options(missing, reading)))
   source <- if (!missing(newdata)) new_source(model, newdata)
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
@@ -69,13 +69,14 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   if (nsim > 0) columns <- cbind(columns, found[startsWith(names(found), "draw")] + new$offset)
   prediction <- if (is.null(source[["sites"]])) {
     table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
-    structure(table, geographic = model$geographic, crs = model[["crs"]], east_and_north = east_and_north(model), class = c("cholla_prediction", "data.frame"))
+    structure(table, geographic = model$geographic, crs = model[["crs"]], east_and_north = east_and_north(model), class = c("cholla_prediction", "cholla_marked", "data.frame"))
   } else {
     like_source(source, columns, new[["marks"]], object$spatial)
   }
-  attr(prediction, "transformed_response") <- response
+  attr(prediction, "scale") <- scale_of(model$terms)
   attr(prediction, "withholds_period_errors") <- attr(found, "withholds_period_errors")
-  `attr<-`(prediction, "error_bound", attr(found, "error_bound"))
+  attr(prediction, "error_bound") <- attr(found, "error_bound")
+  with_warnings(prediction, warnings_of(object, cluster))
 }
 
 # The fit with a model of other `data`, in which its parameters must mean the same.
@@ -89,9 +90,14 @@ with_other_data <- function(fit, data, cluster) {
     as_fitted(users_formula(old)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
     lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old
   )
-  meaning <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], it[["dated"]], is.null(it[["crs"]]))
-  if (!identical(meaning(model), meaning(old)) || !identical(model[["crs"]], old[["crs"]]) && as_crs(model$crs) != as_crs(old$crs)) {
-    invalid("`data` must have the coordinate system, the units and the kind of times that the fit's had")
+  model <- with_transform(model, old[["transform"]])
+  # The levels are matched below, and the caller warns of a fit that has not converged.
+  to <- meaning_of(replace(model, "nugget_levels", list(NULL)), fit[["covariance"]])
+  transfer(cluster, replace(record_of(fit), "converged", TRUE), names(fit$parameters), to)
+  # New sites are placed as they were for the fit.
+  placing <- function(it) list(colnames(it$sites), it[["metres"]], it[["site_units"]], is.null(it[["crs"]]))
+  if (!identical(placing(model), placing(old)) || !identical(model[["crs"]], old[["crs"]]) && as_crs(model$crs) != as_crs(old$crs)) {
+    invalid("`data` must have the coordinates, the coordinate system and the units that the fit's had")
   }
   for (name in c("effects", "is_east_first")) model[[name]] <- old[[name]]
   if (length(old[["nugget_levels"]])) {
@@ -101,7 +107,7 @@ with_other_data <- function(fit, data, cluster) {
     model$columns[[MARKS[["nugget_by"]]]] <- places[model$columns[[MARKS[["nugget_by"]]]]]
     model$nugget_levels <- old$nugget_levels
   }
-  fit$spatial <- with_transform(model, old[["transform"]])
+  fit$spatial <- model
   fit
 }
 
@@ -109,7 +115,7 @@ with_other_data <- function(fit, data, cluster) {
 #' @export
 `[.cholla_prediction` <- function(x, ...) {
   part <- NextMethod()
-  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north", "error_bound", "transformed_response", "withholds_period_errors")) attr(part, name) <- attr(x, name)
+  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north", "error_bound")) attr(part, name) <- attr(x, name)
   part
 }
 

@@ -17,7 +17,7 @@
 cholla_predict_regions <- function(fit, newdata, regions, weights = 1, limit = NULL, percentile = NULL, nsim = NULL,
                                    scale = NULL, cluster = NULL, progress = interactive()) {
   model <- fit$spatial
-  check_scale(transformed_response(model$terms), scale, "a region's mean of it cannot be turned into the mean value")
+  check_scale(scale_of(model$terms), scale, "a region's mean of it cannot be turned into the mean value")
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   use_reader(cluster, as.list(model[["reading"]]))
   new <- new_sites(model, new_source(model, newdata))
@@ -32,5 +32,6 @@ cholla_predict_regions <- function(fit, newdata, regions, weights = 1, limit = N
   )
   found <- krige_at_once(fit, model, lapply(columns, `[`, members$inside), options, cluster, progress)
   further <- found[setdiff(names(found), c("mean", "variance", "region"))]
-  data.frame(mean = found$mean, standard_error = sqrt(found$variance), further, row.names = names(members$totals))
+  table <- data.frame(mean = found$mean, standard_error = sqrt(found$variance), further, row.names = names(members$totals))
+  with_warnings(table, warnings_of(fit, cluster))
 }

@@ -151,7 +151,7 @@ cholla_raster <- function(prediction) {
     values[cells[rows], layer, ] <- as.matrix(table[rows, variables])
   }
   bands <- paste0(rep(variables, each = length(layers)), names(layers))
-  stats::setNames(terra::setValues(raster, matrix(values, terra::ncell(raster))), bands)
+  marked_like(stats::setNames(terra::setValues(raster, matrix(values, terra::ncell(raster))), bands), prediction)
 }
 
 # The rows of each height, time and replicate, under the suffix that its bands get.

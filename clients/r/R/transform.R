@@ -70,15 +70,3 @@ is_linear <- function(expression) {
 
 # The text of a formula's response if that is a transform of the values, and otherwise NULL.
 transformed_response <- function(terms) if (!is_linear(terms[[2]])) deparse1(terms[[2]])
-
-check_scale <- function(response, scale, danger) {
-  if (!is.null(scale) && !identical(scale, "formula")) {
-    invalid("`scale` can only be \"formula\"; for the value's own units, fit with transform = \"log\"")
-  }
-  if (!is.null(response) && is.null(scale)) {
-    invalid(
-      "this is a prediction of ", response, ", so ", danger, ". For the value's own units, model the plain value with ",
-      "transform = \"log\". If you mean the scale of ", response, ", say scale = \"formula\""
-    )
-  }
-}

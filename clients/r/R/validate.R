@@ -26,7 +26,8 @@ APART <- 1e-9
 #' @param weights A weight for each site: its population, say.
 #' @param limit Adds the column `exceedance`, the chance that a region's mean is above this.
 #' @param scale After a formula such as `log(value) ~ 1`, the means and any `limit` are on that scale, and `"formula"` must
-#'   say that this is meant.
+#'   say that this is meant. A prediction keeps the mark of its scale through `[`, [transform()], [cbind()], [rbind()] and [merge()].
+#'   One that has lost it otherwise is refused, unless this says `"value"` or `"formula"`.
 #' @param x A validation. `plot()` maps its standardized residuals.
 #' @param ... Passed to [plot()].
 #' @return `cholla_validate()` returns a list. Its `scores` are the RMSE, MAE, CRPS, interval score and coverage. Its `rows` have the
@@ -44,6 +45,7 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   screening <- if (!isFALSE(screen)) list(screen = if (isTRUE(screen)) 4 else screen)
   if (!is.null(fold) && length(screening)) invalid("`screen` leaves out each row alone, and so takes no folds")
+  fit$cautions <- warnings_of(fit, cluster)
   if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level))
   singly <- run_kriging(fit, model, NULL, screening, cluster, progress)
   validation <- as_validation(fit, gaussian_part(singly), NULL, level)
@@ -80,7 +82,8 @@ as_validation <- function(fit, found, fold, level) {
   ))
   scores[["rmse"]] <- sqrt(scores[["rmse"]])
   if (is_log) scores[1:4] <- lognormal_scores(rows, half, level)
-  structure(list(scores = scores, rows = rows), geographic = model$geographic, class = "cholla_validation")
+  validation <- structure(list(scores = scores, rows = rows), geographic = model$geographic, class = "cholla_validation")
+  with_warnings(validation, fit$cautions)
 }
 
 #' @rdname cholla_validate
@@ -100,6 +103,7 @@ print.cholla_validation <- function(x, ...) {
   print(x$scores, ...)
   if (!is.null(x$rows[["flagged"]])) cat("Rows flagged:", sum(x$rows$flagged > 0), "\n")
   cat("`$rows` has the", nrow(x$rows), "predictions.\n")
+  cat(sprintf("Warning: %s\n", attr(x, "warnings")), sep = "")
   invisible(x)
 }
 
@@ -124,7 +128,7 @@ hold_out <- function(fit, fold, cluster, progress) {
   columns <- fit$spatial$columns
   if (is.null(fit$spatial[["centre"]]) && fit$spatial$geographic && isTRUE(grepl("anisotropic", fit[["covariance"]]))) {
     # An earlier version saved this fit without its centre.
-    fit$spatial$centre <- unlist(request(cluster, "GET", sprintf("/v1/datasets/%s/centre", upload(cluster, fit$spatial)))$centre)
+    fit$spatial$centre <- centre_of(cluster, fit$spatial)
   }
   # A fold may hold all the rows of a replicate.
   options <- if (MARKS[["replicate"]] %in% names(columns)) list(new_replicates = TRUE)
@@ -184,7 +188,8 @@ by_site <- function(given, prediction) {
 #' @rdname cholla_validate
 #' @export
 cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale = NULL) {
-  check_scale(attr(prediction, "transformed_response"), scale, "a region's mean of it cannot be turned into the mean value")
+  marked <- attr(prediction, "scale", exact = TRUE)
+  check_scale(marked, scale, "a region's mean of it cannot be turned into the mean value")
   table <- as.data.frame(prediction, na.rm = FALSE)
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
@@ -195,7 +200,9 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
   totals <- members$totals
   means <- rowsum((weights * cbind(table$mean, errors))[inside, , drop = FALSE], regions[inside]) / totals
   found <- data.frame(mean = means[, 1], standard_error = sqrt(rowMeans(means[, -1, drop = FALSE]^2)), row.names = names(totals))
-  if (isTRUE(attr(prediction, "withholds_period_errors"))) {
+  found <- with_warnings(found, attr(prediction, "warnings"))
+  # A prediction that has lost its marks may have had this one.
+  if (isTRUE(attr(prediction, "withholds_period_errors")) || is.null(marked) && !is.null(table[["time"]])) {
     times <- if (is.null(table[["time"]])) seq_len(nrow(table)) else table$time
     is_period <- tapply(times[inside & weights > 0], regions[inside & weights > 0], function(own) length(unique(own)) > 1)
     found$standard_error[is_period] <- means[is_period, -1] <- NA

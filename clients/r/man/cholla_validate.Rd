@@ -53,7 +53,8 @@ matrix that is laid out as the map is.}
 \item{limit}{Adds the column \code{exceedance}, the chance that a region's mean is above this.}
 
 \item{scale}{After a formula such as \code{log(value) ~ 1}, the means and any \code{limit} are on that scale, and \code{"formula"} must
-say that this is meant.}
+say that this is meant. A prediction keeps the mark of its scale through \code{[}, \code{\link[=transform]{transform()}}, \code{\link[=cbind]{cbind()}}, \code{\link[=rbind]{rbind()}} and \code{\link[=merge]{merge()}}.
+One that has lost it otherwise is refused, unless this says \code{"value"} or \code{"formula"}.}
 }
 \value{
 \code{cholla_validate()} returns a list. Its \code{scores} are the RMSE, MAE, CRPS, interval score and coverage. Its \code{rows} have the

@@ -75,7 +75,8 @@ mean's coefficients are estimated afresh. A large map is far cheaper if only the
 bounds their absolute numerical errors. The variance includes the coefficients' uncertainty; add the nugget for
 that of a new measurement. For points it returns points, and for a raster a raster. \code{\link[=cholla_write]{cholla_write()}} writes GeoTIFF and NetCDF.
 Under \code{transform = "log"} all is in the value's own units, but for the further columns \code{log_mean} and \code{log_variance}. The
-nugget then adds to the latter.
+nugget then adds to the latter. The attribute \code{scale} is \code{"value"}, or else the formula's response, such as \code{log(value)}.
+The attribute \code{warnings} says if the fit has not converged.
 }
 \description{
 \code{predict()} gives the mean and variance of the field at new sites, \code{cholla_grid()} makes such sites, and \code{plot()}

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Effects, Error, Inference, Information, Mean, Method, Opaque, Parameters, Precision, Product, Transform,
-    invalid, model_named,
+    Effects, Error, Inference, Information, Mean, Meaning, Method, Opaque, Parameters, Precision, Product,
+    Transform, invalid, model_named,
 };
 
 /// A request to open a fit.
@@ -93,8 +93,8 @@ pub struct Optimize {
     /// What to call it in lists, such as its file or its formula. Only the first 200 characters are kept.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
-    /// How the client made the dataset from its user's file. The cluster does not read this, but shows it with the fit.
-    /// It may be nested 32 deep.
+    /// How the client made the dataset from its user's file. The cluster shows this with the fit, and reads only its field
+    /// `meaning`, from which it makes the fit's own. It may be nested 32 deep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub data: Option<Opaque>,
@@ -200,6 +200,9 @@ pub struct Fit {
     /// Once it is done: whether the optimizer met its tolerance.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub converged: Option<bool>,
+    /// Once it is done: what `parameters` mean. Keep it with them, for `POST /v1/transfers`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meaning: Option<Meaning>,
     /// The mean that was asked for and, once it is done, coefficients, standard errors and AIC.
     #[serde(flatten)]
     pub inference: Inference,

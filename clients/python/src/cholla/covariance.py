@@ -16,10 +16,11 @@ MATERN = ("variance", "range", "smoothness", "nugget")
 
 
 class Nugget(float):
-    """One of a fit's several nuggets. In any mapping, it keeps its `name` and the `levels` that they belong to."""
+    """One of a fit's several nuggets. In any mapping, it keeps its `name`, the `levels` that they belong to, and the fit's `meaning`."""
 
     name: str = ""
     levels: tuple[object, ...] = ()
+    meaning: dict[str, Any] | None = None
 
 
 class Parameters(tuple[float, ...]):
@@ -32,8 +33,8 @@ class Parameters(tuple[float, ...]):
     _fields: tuple[str, ...]
     # Of a fit with `nugget_by` or of two pollutants: the labels that its nuggets belong to.
     _levels: tuple[object, ...] = ()
-    # Of a fit: what its data tells of the unit of each range.
-    _units: Mapping[str, frozenset[str]] = MappingProxyType({})
+    # Of a fit: its record of what they mean, for each that has not been replaced.
+    _meanings: Mapping[str, dict[str, Any]] = MappingProxyType({})
 
     def __new__(cls, *values: float, **named: float) -> Self:
         given = dict(**dict(zip(MATERN[: len(values)], values, strict=True)), **named)
@@ -57,12 +58,12 @@ class Parameters(tuple[float, ...]):
         values = dict(zip(self._fields, self, strict=True))
         for name in (it for it in self._fields if self._levels and it.startswith("nugget")):
             values[name] = nugget = Nugget(values[name])
-            nugget.name, nugget.levels = name, self._levels
+            nugget.name, nugget.levels, nugget.meaning = name, self._levels, self._meanings.get(name)
         return values
 
     def _replace(self, **changed: float) -> Self:
         other = type(self)(**self._asdict() | changed)
-        other._levels, other._units = self._levels, {name: it for name, it in self._units.items() if name not in changed}
+        other._levels, other._meanings = self._levels, {name: it for name, it in self._meanings.items() if name not in changed}
         return other
 
 

@@ -3,10 +3,12 @@
 import inspect
 import re
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+import pandas as pd
 
 
 class ChollaError(Exception):
@@ -88,6 +90,13 @@ class PredictionWarning(UserWarning):
 
 class DataWarning(UserWarning):
     """Rows were left out for their missing values."""
+
+
+def marked(table: pd.DataFrame, messages: Sequence[str]) -> pd.DataFrame:
+    """The table, with any warnings in `attrs["warnings"]`."""
+    if messages:
+        table.attrs["warnings"] = list(messages)
+    return table
 
 
 def warn(message: str, category: type[Warning]) -> None:

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import pandas as pd
 from numpy.typing import ArrayLike
 
+from . import meanings
 from .cluster import Cluster
 from .errors import NotFound
 from .prediction import Prediction
@@ -44,7 +45,8 @@ class Fit:
     def __init__(self, model: "Model", json: Any, cluster: str | None) -> None:
         self.model, self._json, self._cluster = model, json, cluster
         self.id: str = json["id"]
-        self.parameters = model._labelled(model.covariance.parameters(json["parameters"]))
+        self.parameters = model.covariance.parameters(json["parameters"])
+        self._label()
         self.uncertainty = Estimates.from_json(json.get("uncertainty"))
         self.coefficients = Estimates.from_json(json.get("coefficients"), model.coefficient_names)
         self.information: str | None = json.get("information")
@@ -68,7 +70,17 @@ class Fit:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
-        self.model._labelled(self.parameters)
+        self._label()
+
+    @property
+    def meaning(self) -> meanings.Meaning:
+        """The cluster's record of what the parameters mean. They carry it, and another model checks it before it uses them."""
+        # A fit of an earlier release has no record, but its model has all that goes into one.
+        known = {name: self._json[name] for name in ("centre", "converged") if name in self._json}
+        return dict(self.model._meaning | known | self._json.get("meaning", {}))
+
+    def _label(self) -> None:
+        meanings.remember(self.model._labelled(self.parameters, meaning := self.meaning)._asdict(), meaning)
 
     def save(self, path: str | PathLike[str]) -> None:
         """Writes the estimates and the data to one file, which `cholla.load` reads on any machine."""

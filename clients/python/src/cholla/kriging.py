@@ -29,6 +29,7 @@ class Kriged:
     further: dict[str, NDArray[np.float64]]
     sites_repeat: bool = False
     withholds_period_errors: bool = False
+    warnings: tuple[str, ...] = ()
 
     def gaussian(self) -> NDArray[np.float64]:
         """The mean and the variance of each site, on the scale where the model is Gaussian."""
@@ -50,7 +51,7 @@ def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | N
     parts = [krige(placement, request, sites[first : first + most], progress) for first in range(0, len(sites), most)]
     bounds = max(part.mean_error_bound for part in parts), max(part.variance_error_bound for part in parts)
     further = {name: np.concatenate([part.further[name] for part in parts]) for name in parts[0].further}
-    return Kriged(np.vstack([part.rows for part in parts]), *bounds, further)
+    return Kriged(np.vstack([part.rows for part in parts]), *bounds, further, warnings=tuple(dict.fromkeys(it for part in parts for it in part.warnings)))
 
 
 def _most_listed(sites: pd.DataFrame) -> int:
@@ -82,4 +83,4 @@ def _krige(
         rows = np.column_stack([found["mean"], found["variance"]])
         further = {name: np.array(found[name]) for name in FURTHER if name in found}
     of_mean, of_variance = (found.get(f"{name}_error_bound", np.inf) for name in ("mean", "variance"))
-    return Kriged(rows, of_mean, of_variance, further, "sites_repeat" in found, "withholds_period_errors" in found)
+    return Kriged(rows, of_mean, of_variance, further, "sites_repeat" in found, "withholds_period_errors" in found, tuple(found.get("warnings", ())))

@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import cells, errors, extras, layers, longitudes, owners, pollutants, regions, scales, sources
+from . import cells, errors, extras, layers, longitudes, meanings, pollutants, regions, scales, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Nugget, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
@@ -114,6 +114,8 @@ class Model:
     _pair_rows: NDArray[np.intp] | None = None
     # Whether the rows' index is the user's own.
     _is_indexed = False
+    # Whether the user has given the centre.
+    _is_centred = False
 
     def __init__(
         self,
@@ -184,6 +186,7 @@ class Model:
         value, listed = terms.response[0] if value is None else value, [] if pair else listed
         centre = None if centre is None else [float(degrees) for degrees in centre]
         spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform, options)
+        self._is_centred = centre is not None
         self._set_up(prepared, spec, cluster)
         self._resolve_centre()
 
@@ -337,12 +340,13 @@ class Model:
     # on for an optimizer that can use it. See journal/decisions/gradient.md.
     def evaluate(self, parameters: Point, *, gradient: bool = False, progress: bool | None = None) -> Evaluation:
         """The log-likelihood with its parts, its error bound, and the coefficients that maximize it."""
+        parameters, transferred = self._transfer(parameters)
         request = self._request(parameters, self.precision) | {"gradient": gradient}
         [json] = self._with_data(lambda it: it.series.run([request], 1, progress))
         self._raise_if_failed(json)
         names = list(self._parameters(parameters)._fields)
         return Evaluation(
-            parameters=self._labelled(Parameters(**json["parameters"])),
+            parameters=self._labelled(Parameters(**json["parameters"]), self._meaning),
             **{name: json[name] for name in ("loglik", "logdet", "quadratic", "error_bound")},
             coefficients=Estimates.from_json(json.get("coefficients"), self.coefficient_names),
             report=json["report"],
@@ -351,6 +355,7 @@ class Model:
             gradient_error_bound=json.get("gradient_error_bound"),
             information_withheld=json.get("information_withheld"),
             log_jacobian=json.get("log_jacobian", 0.0),
+            warnings=transferred.warnings,
         )
 
     def loglik(self, parameters: Point) -> float:
@@ -452,11 +457,12 @@ class Model:
         max_evaluations: int | None = None,
     ) -> str:
         """Starts a fit that goes on without this session, and returns its id for `wait`."""
-        owners.note_fixed(fixed := self._some_parameters(fixed))
+        meanings.remember_as_typed(fixed := self._some_parameters(fixed))
         optimize = self._mean | {
             **self._marks,
             "covariance": self.covariance.name,
             "name": str(self._spec.value),
+            "data": {"meaning": self._meaning},
             "fixed": fixed,
             "start": {name: float(value) for name, value in ({} if start is None else start).items()},
             "standard_errors": standard_errors,
@@ -545,7 +551,8 @@ class Model:
         """
         source = self._source(sites, covariates, options_of(missing, reading))
         with naming_rows(source.is_counted):
-            (located, marks, columns, complete), request = self._data.new_sites(source), self._request(parameters, precision)
+            located, marks, columns, complete = self._data.new_sites(source)
+        request, cautions = self._request_for_map(parameters, precision)
         if interval is not None:
             request |= {"interval": interval, "level": level}
         source.print_ranges(self._data.terms.predictors)
@@ -572,6 +579,7 @@ class Model:
             draws=rows[:, 2:] if draws else None,
             mean_error_bound=kriged.mean_error_bound,
             variance_error_bound=kriged.variance_error_bound,
+            warnings=cautions + kriged.warnings,
             _is_indexed=isinstance(sites, pd.DataFrame),
             _is_transposed=source.is_transposed,
             _unsure_along=self._data.marks.time if kriged.withholds_period_errors else None,
@@ -617,9 +625,11 @@ class Model:
         with naming_rows(source.is_counted):
             new, uses = self._data.new_sites(source), [(labels, cells.Use.FACTOR), (weights, cells.Use.NUMBER)]
             names, shares = (regions.by_site(*it, source, new, isinstance(sites, pd.DataFrame)) for it in uses)
-        request = self._request(parameters, "mixed") | {"regions": regions.COLUMNS | {"percentile": percentile}}
+        request, cautions = self._request_for_map(parameters, "mixed")
+        request |= {"regions": regions.COLUMNS | {"percentile": percentile}}
         request |= {"limit": limit, "draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
-        return regions.predict(lambda rows: self._with_data(lambda it: krige(it, request, rows, progress)), new, names, shares)
+        found = regions.predict(lambda rows: self._with_data(lambda it: krige(it, request, rows, progress)), new, names, shares)
+        return errors.marked(found, cautions)
 
     def validate(
         self,
@@ -643,7 +653,7 @@ class Model:
             screen: Flag faulty sensors: rows that are this many standard errors off (4 if `True`), and stretches of one
                 site's rows. It excludes folds, and takes an evaluation for each of a few rounds.
         """
-        sites, request = self._data.sites, self._request(parameters, "mixed")
+        sites, (request, cautions) = self._data.sites, self._request_for_map(parameters, "mixed")
         if screen:
             request |= {"screen": 4 if screen is True else screen}
         labels = None if groups is None else self._labels(groups)
@@ -652,7 +662,7 @@ class Model:
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
 
         def located(rows: pd.DataFrame) -> Validation:
-            return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic)
+            return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic, warnings=cautions)
 
         return replace(located(rows), by_site=None if by_site is None else located(by_site))
 
@@ -705,44 +715,56 @@ class Model:
             style,
         )
 
-    @property
-    def _units(self) -> dict[str, frozenset[str]]:
-        """What the data tells of the unit of each range."""
-        units = {"range": {"km"} if self.geographic else {"projected units", *([self.unit] if self.crs else [])}}
-        if (time := self._data.marks.time) is not None:
-            units["time_range"] = {"days between dates" if self._data.frame[time].dtype.kind == "M" else "plain numbers"}
-        return {name: frozenset(it) for name, it in units.items()}
+    @cached_property
+    def _meaning(self) -> meanings.Meaning:
+        """What its parameters mean. It asks no cluster, so that a saved fit can be loaded without one."""
+        name, centre = self.covariance.name, self._spec.centre
+        model = {"covariance": None if name == "matern" else name, "transform": self.transform, "centre": centre and list(centre)}
+        return meanings.of_data(self._data) | {field: it for field, it in model.items() if it}
 
-    def _labelled(self, parameters: Parameters) -> Parameters:
-        parameters._levels, parameters._units = tuple(self.nugget_levels), self._units
-        owners.note(parameters._asdict(), parameters._levels, are_pollutants=bool(self._data.marks.pollutant))
+    def _labelled(self, parameters: Parameters, meaning: meanings.Meaning) -> Parameters:
+        parameters._levels, parameters._meanings = tuple(self.nugget_levels), dict.fromkeys(parameters._fields, meaning)
         return parameters
 
     def _parameters(self, point: Point) -> Parameters:
-        for name, unit in point._units.items() if isinstance(point, Parameters) else ():
-            if not ((own := self._units.get(name, unit)) <= unit or unit <= own):
-                advice = f"fit again, or convert it with `._replace({name}=...)`"
-                raise errors.InvalidInput(f"the fit has its `{name}` in {min(unit - own)}, and this data needs it in {min(own - unit)}; {advice}")
+        return self._transfer(point)[0]
+
+    def _transfer(self, point: Point, *, may_move_centre: bool = False) -> tuple[Parameters, meanings.Transferred]:
+        """The point as one of this model. It is refused if it is from a fit in which it meant something else."""
         named = point._asdict() if isinstance(point, Parameters) else point
-        parameters = self.covariance.parameters(self._by_label(named) if isinstance(named, Mapping) else named)
-        owners.check(parameters._asdict(), lambda: self.nugget_levels)
-        return parameters
+        named = self._by_label(named) if isinstance(named, Mapping) else named
+        parameters = self.covariance.parameters(named)
+        nuggets = {name: it for name, it in named.items() if isinstance(it, Nugget)} if isinstance(named, Mapping) else {}
+        values = parameters._asdict() | nuggets
+        transferred = self._check(values, point._meanings if isinstance(point, Parameters) else {}, may_move_centre)
+        parameters._meanings = dict.fromkeys(parameters._fields, self._meaning)
+        return parameters, transferred
 
     def _some_parameters(self, given: Mapping[str, float] | None) -> dict[str, float]:
-        values = {name: float(value) for name, value in self._by_label(given).items()}
-        owners.check(values, lambda: self.nugget_levels)
-        return values
+        values = {name: it if isinstance(it, Nugget) else float(it) for name, it in self._by_label(given).items()}
+        self._check(values, {}, False)
+        return {name: float(value) for name, value in values.items()}
+
+    def _check(self, values: Mapping[str, float], carried: Mapping[str, meanings.Meaning], may_move_centre: bool) -> meanings.Transferred:
+        # These nuggets have followed their labels already.
+        carried = dict(carried) | {name: it.meaning for name, it in values.items() if isinstance(it, Nugget) and it.meaning}
+
+        def ask(question: Any) -> Any:
+            unchecked = ["centre"] * may_move_centre + ["levels"] * any(isinstance(values[it], Nugget) for it in question["parameters"])
+            to = {field: it for field, it in question["to"].items() if field not in unchecked}
+            return self.cluster.request("POST", "/v1/transfers", question | {"to": to})
+
+        transferred = meanings.transfer(values, carried, self._meaning, ask)
+        for warning in transferred.warnings:
+            errors.warn(warning, errors.FitWarning)
+        return transferred
 
     def _by_label(self, given: Mapping[str, float] | None) -> dict[str, float]:
-        """A fit's nuggets follow their labels, which these rows may have fewer of. Its pollutants must keep their places."""
+        """A fit's nuggets follow their labels, which these rows may have fewer of."""
         values = {} if given is None else dict(given)
         levels = next((list(it.levels) for it in values.values() if isinstance(it, Nugget)), [])
         is_renamed = any(isinstance(it, Nugget) and it.name != name for name, it in values.items())
-        if not levels or is_renamed or (own := self.nugget_levels) in ([], levels):
-            return values
-        if self._data.marks.pollutant:
-            if any(str(it).lower() == str(other).lower() for it, other in zip(own, levels[::-1], strict=False)):
-                raise errors.InvalidInput(f"the fit has its pollutants in the order {levels}; keep that, or fit again")
+        if not levels or is_renamed or self._data.marks.pollutant or (own := self.nugget_levels) in ([], levels):
             return values
         names = ["nugget", *(f"nugget{nth + 1}" for nth in range(1, max(len(levels), len(own))))]
         places = Reader(self.cluster, self._spec.reading or {}).places(own, levels)
@@ -762,6 +784,11 @@ class Model:
         point = {"covariance": self.covariance.name, "parameters": self._parameters(parameters)._asdict()}
         point |= self._marks
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
+
+    def _request_for_map(self, parameters: Point, precision: Precision) -> tuple[dict[str, Any], tuple[str, ...]]:
+        """A map is made at the centre of the fit that its parameters are from. Also returns that fit's warnings."""
+        own, transferred = self._transfer(parameters, may_move_centre=not self._is_centred)
+        return self._request(own, precision) | ({"centre": transferred.centre} if transferred.centre else {}), transferred.warnings
 
 
 def _own_names(array: Any, usual: list[str], pattern: str) -> list[str]:

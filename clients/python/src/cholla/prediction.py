@@ -11,7 +11,7 @@ import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
 from . import extras, files, layers, rasters, scales
-from .errors import InvalidInput
+from .errors import InvalidInput, marked
 from .kriging import FURTHER
 from .sites import are_east_and_north, cells_at, without_roles
 from .table import by_row, check_digits
@@ -29,6 +29,7 @@ class Prediction:
     Any `draws` have a row for each site, and each column is one joint draw of the field.
     The `marks` are the sites' times and replicates, as they were given, if the model has any.
     `lower` and `upper` are the ends of the `interval`, if one was asked for.
+    `warnings` say what to know before trusting it, such as that its fit has not converged.
 
     Under `transform="log"` all these are in the value's own units. `log_mean` and `log_variance` are then those of
     `log(value + shift)`, and the nugget adds to the latter.
@@ -55,6 +56,7 @@ class Prediction:
     _shift: float = field(default=0.0, repr=False)
     _transformed_response: str | None = field(default=None, repr=False)
     _is_east_first: bool | None = field(default=None, repr=False)
+    warnings: tuple[str, ...] = field(default=(), repr=False)
 
     def places(self) -> pd.DataFrame:
         """What tells the rows apart: the sites, with any times and replicates."""
@@ -116,7 +118,7 @@ class Prediction:
         if self._unsure_along is not None:
             times = self.marks[self._unsure_along].set_axis(names.index).where(shares > 0)
             found.loc[times.groupby(names.rename(None), observed=True).nunique() > 1, found.columns[1:]] = np.nan
-        return found
+        return marked(found, self.warnings)
 
     def _by_site(self, given: ArrayLike) -> "pd.Series[Any]":
         if extras.belongs_to(given, "xarray"):

@@ -48,7 +48,7 @@ class Evaluation:
 
     If asked for, it has the `gradient`, Fisher's `information`, and a bound on the gradient's error in standard errors.
     If the last two are lost in rounding they are None, and `information_withheld` says so.
-    `log_jacobian` is the part of `loglik` that a transform adds.
+    `log_jacobian` is the part of `loglik` that a transform adds. `warnings` say if the parameters are from an unconverged fit.
     """
 
     parameters: Parameters
@@ -63,6 +63,7 @@ class Evaluation:
     gradient_error_bound: float | None = field(default=None, repr=False)
     information_withheld: str | None = field(default=None, repr=False)
     log_jacobian: float = field(default=0.0, repr=False)
+    warnings: tuple[str, ...] = field(default=(), repr=False)
 
 
 @dataclass(frozen=True)

@@ -108,6 +108,14 @@ class Axes:
         usual = {1.0: "m", 1000.0: "km", 0.3048: "foot", 0.30480061: "US survey foot"}
         return usual.get(round(axis.unit_conversion_factor, 8), str(axis.unit_name))
 
+    @property
+    def projection(self) -> dict[str, Any]:
+        """The unit of projected coordinates in `metres` and the name of their `system`, as far as those are known."""
+        if self.geographic:
+            return {}
+        known = {"metres": self.metres} if self.crs is None else {"metres": _unit_of(self.crs), "system": _system(self.crs).name}
+        return {name: it for name, it in known.items() if it is not None}
+
     def with_system(self, source: Source) -> Source:
         """New sites, with the coordinate system that a raster's axes `lon` and `lat` imply if it has no other."""
         if source.lost_system and self.crs:

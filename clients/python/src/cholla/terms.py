@@ -33,9 +33,11 @@ class Columns:
     Attributes:
         response: The columns that the value is made of.
         predictors: Those that the mean is made of.
-        transformed_response: The text of the response, if that is a transform of those columns.
+        response_expression: The text of the response, unless that is a bare column.
+        transformed_response: The same, if it is a transform of those columns.
     """
 
+    response_expression: str | None = None
     transformed_response: str | None = None
 
     def __init__(self, value: str, covariates: Sequence[str], intercept: bool) -> None:
@@ -108,6 +110,11 @@ class Formula:
     def uses(self, *, of_new_sites: bool = False) -> list[tuple[str, Use]]:
         left = [] if of_new_sites else [(name, Use.NUMBER if use is Use.TERM else use) for name, use in _uses(self._left)]
         return [it for it in [*left, *_uses(self._right)] if it[0] in self.response + self.predictors]
+
+    @property
+    def response_expression(self) -> str | None:
+        texts = [it.expr for term in self._left for it in term.factors if it.eval_method.value == "python"]
+        return next((text for text in texts if _callee(_parsed(text)) != "Q"), None)
 
     @property
     def transformed_response(self) -> str | None:

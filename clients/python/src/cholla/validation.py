@@ -37,11 +37,13 @@ class Validation:
             After a screening, `flagged` is the length of the fault that a row is in, or 0.
         by_site: Where sites repeat and no folds were asked for, the same with each whole site left out. That shows how
             well the model maps, whereas a row that is left out alone is mostly predicted by its own site.
+        warnings: What to know before trusting it, such as that its fit has not converged.
     """
 
     rows: pd.DataFrame = field(repr=False)
     geographic: bool = field(repr=False)
     by_site: "Validation | None" = None
+    warnings: tuple[str, ...] = ()
 
     def __repr__(self) -> str:
         if self.by_site is None:

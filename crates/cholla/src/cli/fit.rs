@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use api::client::Client;
-use api::{Code, Error, Fit, FitState};
+use api::{Code, Error, Fit, FitState, Meaning};
 use covariance::Model;
 use serde::Serialize;
 
@@ -81,21 +81,21 @@ pub struct Options {
 }
 
 impl Options {
-    /// If `--start` is a saved fit: fills in the flags that were not given, and returns its model and columns.
-    fn follow_saved_fit(&mut self) -> Result<Option<(Model, ColumnOptions)>, Error> {
+    /// If `--start` is a saved fit: fills in the flags that were not given, and returns its model and meaning.
+    fn follow_saved_fit(&mut self) -> Result<Option<(Model, Meaning)>, Error> {
         let path = PathBuf::from(self.start.join(","));
         if self.start.is_empty() || self.start[0].contains('=') && !path.is_file() {
             return Ok(None);
         } else if !path.exists() {
             return Err(invalid(format!("`{}` is not NAME=NUMBER, nor a saved fit", path.display())));
         }
-        let SavedFit { model, columns, terms, mean } = SavedFit::read(&path)?;
+        let SavedFit { model, columns, terms, mean, meaning } = SavedFit::read(&path)?;
         self.start.clear();
-        self.columns = self.columns.or(columns.clone());
+        self.columns = self.columns.or(columns);
         self.covariance.covariance = self.covariance.covariance.take().or(api::covariance_of(&model));
         self.covariance.transform = self.covariance.transform.or(api::Transform::of(&model));
         self.mean = self.mean.or(terms, mean.as_ref());
-        Ok(Some((model, columns)))
+        Ok(Some((model, meaning)))
     }
 }
 
@@ -109,20 +109,27 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
     options.covariance.covariance = data.covariance(options.covariance.covariance.take());
     let model = options.covariance.model()?.with_kinds(data.marked.kinds()).map_err(invalid)?;
     let fixed = settings(&options.fix)?;
-    // A start in the other order only costs time.
-    if let Some((_, columns)) = &saved
+    let meaning = data.meaning(&model);
+    // What is fixed beside a saved fit may well have been copied from it.
+    if let Some(mismatch) = saved.as_ref().and_then(|(_, saved)| saved.other_pollutants(&meaning))
         && ["variance", "nugget", "scale2", "nugget2"].iter().any(|name| fixed.get(name).is_some())
     {
-        data.check_pollutants(columns)?;
+        return Err(invalid(format!("{mismatch}; keep that in --value, or drop --start")).into());
     }
+    // The new fit has its own centre, and the old angle is as good a start there as any.
+    let uncentred = Meaning { centre: None, ..meaning.clone() };
+    let means_the_same = |name| saved.as_ref().is_some_and(|it| it.1.transfer([name], &uncentred).is_ok());
     let applies = |&(name, value): &(&str, f64)| match name {
         _ if fixed.get(name).is_some() => false,
         "shift" => model::check_shift(&data, Some(value)).is_ok(),
         _ if name == covariance::EFFECT_VARIANCE.name => data.effects() != Some(api::Effects::None),
         _ => model.index(name).is_ok(),
     };
-    let start = match saved {
-        Some((saved, _)) => api::Parameters::from(&saved).iter().filter(applies).collect(),
+    let start = match &saved {
+        Some((saved, _)) => {
+            let estimates = saved.names().zip(saved.values().iter().copied());
+            estimates.filter(applies).filter(|it| means_the_same(it.0)).collect()
+        }
         None => settings(&options.start)?,
     };
     let optimize = api::Optimize {
@@ -152,6 +159,7 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
             columns: data.columns.clone(),
             terms,
             dropped: data.rows.dropped(),
+            meaning,
         })?),
     };
     // A mistyped name should not wait for a cluster to start.

@@ -2,13 +2,13 @@
 
 use std::path::{Path, PathBuf};
 
-use api::{Error, Mean};
+use api::{Error, Mean, Meaning};
 use covariance::Model;
 use serde::{Deserialize, Serialize};
 
 use super::data::{ColumnOptions, Data, Terms};
 use super::model::{MeanOptions, ParameterOptions, check_shift};
-use super::{invalid, read};
+use super::{invalid, output, read};
 
 #[derive(clap::Args)]
 #[command(mut_args = require_parameter)]
@@ -44,12 +44,17 @@ pub struct Reading {
     #[serde(flatten)]
     pub terms: Terms,
     pub dropped: usize,
+    /// For the cluster, which makes the fit's own from it.
+    #[serde(default)]
+    pub meaning: Meaning,
 }
 
 pub struct Given {
     pub data: Data,
     pub model: Model,
     pub mean: Option<Mean>,
+    /// What to say of anything that is made from the parameters. The user has been shown these.
+    pub warnings: Vec<String>,
 }
 
 impl GivenOptions {
@@ -77,18 +82,18 @@ impl GivenOptions {
                 ));
             }
             check_shift(&data, model.shift())?;
-            return Ok(Given { mean: self.mean.mean(&data), model, data });
+            return Ok(Given { mean: self.mean.mean(&data), model, data, warnings: Vec::new() });
         };
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let SavedFit { model, columns, terms, mut mean } = SavedFit::read(path)?;
+        let SavedFit { model, columns, terms, mut mean, meaning } = SavedFit::read(path)?;
         let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
-        let data = Data::read(&self.data, &self.columns.or(columns.clone()), &terms, &model)?;
-        data.check_times(columns.dated)?;
-        data.check_pollutants(&columns)?;
-        data.check_sites(&columns)?;
+        let mut columns = self.columns.or(columns);
+        columns.centre = columns.centre.or(meaning.centre);
+        let data = Data::read(&self.data, &columns, &terms, &model)?;
+        let warnings = meaning.transfer(model.names(), &data.meaning(&model))?.warnings;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(
@@ -98,16 +103,18 @@ impl GivenOptions {
         // The coefficients are estimated again, so a factor needs them only for the levels that these rows have.
         mean.iter_mut().for_each(|mean| mean.covariates = data.covariates());
         check_shift(&data, model.shift())?;
-        Ok(Given { data, model, mean })
+        warnings.iter().for_each(|warning| output::note(format_args!("warning: {warning}")));
+        Ok(Given { data, model, mean, warnings })
     }
 }
 
-/// What `cholla fit --json` printed.
+/// What `cholla fit --json` or `cholla fits follow --json` printed.
 pub struct SavedFit {
     pub model: Model,
     pub columns: ColumnOptions,
     pub terms: Terms,
     pub mean: Option<Mean>,
+    pub meaning: Meaning,
 }
 
 impl SavedFit {
@@ -121,17 +128,29 @@ impl SavedFit {
         let (api::FitState::Done, Some(parameters)) = (fit.state, &fit.parameters) else {
             return Err(unfinished(""));
         };
-        let (columns, terms) = match fit.data.as_ref().map(api::Opaque::read) {
-            Some(Ok(Reading { columns, terms, .. })) => (columns, terms),
-            Some(Err(error)) => {
-                return Err(invalid(format!("the fit's `data` is not as `cholla fit` writes it: {error}")));
+        let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
+        let declared = fit.data.as_ref().and_then(Meaning::declared_in);
+        let (columns, terms, declared) = match (fit.data.as_ref().map(api::Opaque::read), declared) {
+            (Some(Ok(Reading { columns, terms, .. })), declared) => {
+                let declared = declared.unwrap_or_else(|| columns.meaning(&model));
+                (columns, terms, declared)
             }
-            None => {
+            (_, Some(declared)) if !declared.coordinates.is_empty() && !declared.response.is_empty() => {
                 let covariates = Mean::model(fit.inference.mean.as_ref()).covariates;
-                (ColumnOptions::of_fit(&fit), Terms { covariates, ..Terms::default() })
+                let mut columns = ColumnOptions::of(&declared)?;
+                columns.effects = columns.effects.or_else(|| fit.effects.clone());
+                (columns, Terms { covariates, ..Terms::default() }, declared)
+            }
+            _ => {
+                return Err(invalid(format!(
+                    "the fit in {} does not say which coordinates and values it is of; use it where it was made, \
+                     give its parameters as flags, or fit again",
+                    path.display()
+                )));
             }
         };
-        let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
-        Ok(Self { model, columns, terms, mean: fit.inference.mean })
+        // A node of an earlier release shows no record, so it is made here as a node would make it.
+        let meaning = declared.of(&fit);
+        Ok(Self { model, columns, terms, mean: fit.inference.mean, meaning })
     }
 }

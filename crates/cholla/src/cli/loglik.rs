@@ -39,11 +39,20 @@ pub struct Options {
     cluster: ClusterOptions,
 }
 
+/// What `--json` prints.
+#[derive(serde::Serialize)]
+struct Answer {
+    #[serde(flatten)]
+    evaluation: Evaluation,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
+}
+
 pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let MethodOptions { precision, method, product, tile } = options.how;
     options.given.keep_apart(&[&options.trace], &[])?;
     let timeline = Destination::of(&options.trace, Format::Json)?;
-    let Given { data, model, mean } = options.given.load()?;
+    let Given { data, model, mean, warnings } = options.given.load()?;
     let mean = mean.filter(|_| options.given.has_mean());
     let request = api::NewEvaluation {
         method,
@@ -76,7 +85,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if let Some(error) = evaluation.error.clone() {
         return Err(Failure::of(&evaluation, data.rows.relocate(error)));
     }
-    output.result_after(written, &evaluation, |evaluation| summary(evaluation, session.dataset.n))?;
+    output.result_after(written, &Answer { evaluation, warnings }, |it| {
+        summary(&it.evaluation, session.dataset.n)
+    })?;
     Ok(())
 }
 

@@ -150,16 +150,18 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
 
 /// The number of sites, the first attempt and the one that is likely to answer, and how hard that is.
 fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Error> {
-    let SavedFit { model, columns, terms, mean } = match &options.fit {
+    let SavedFit { model, columns, terms, mean, meaning } = match &options.fit {
         Some(path) => SavedFit::read(path)?,
         None => SavedFit {
             model: options.parameters.or(covariance::simulate::Case::Medium.model())?,
             columns: ColumnOptions::default(),
             terms: Terms::default(),
             mean: None,
+            meaning: Default::default(),
         },
     };
-    let columns = options.columns.or(columns);
+    let mut columns = options.columns.or(columns);
+    columns.centre = columns.centre.or(meaning.centre);
     let read = |path| Data::read(path, &columns, &terms, &model);
     let data = options.data.as_deref().map(read).transpose()?;
     let marks = data.as_ref().map_or_else(|| columns.marks(), |data| data.marks.clone());

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use api::{DeletedFit, Effects, Error, Evaluation, Fit, FitState, Fits, NewFit, Optimize};
+use api::{DeletedFit, Effects, Error, Evaluation, Fit, FitState, Fits, Meaning, NewFit, Optimize};
 use axum::Json;
 use axum::response::Response;
 use futures_util::{Stream, TryStreamExt};
@@ -315,6 +315,7 @@ fn outline(fit: &ledger::Fit) -> Fit {
         parameters: None,
         loglik: None,
         converged: None,
+        meaning: None,
         inference: Default::default(),
         warnings: Vec::new(),
         waiting_for: None,
@@ -353,7 +354,7 @@ fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
                 converged,
                 warnings,
                 inference,
-            }) => Fit {
+            }) => with_meaning(Fit {
                 state: FitState::Done,
                 covariance,
                 parameters: Some(parameters),
@@ -362,10 +363,15 @@ fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
                 inference,
                 warnings,
                 ..open
-            },
+            }),
             Err(error) => Fit { state: FitState::Failed, error: Some(error), ..open },
         },
     })
+}
+
+fn with_meaning(fit: Fit) -> Fit {
+    let declared = fit.data.as_ref().and_then(Meaning::declared_in).unwrap_or_default();
+    Fit { meaning: Some(declared.of(&fit)), ..fit }
 }
 
 #[cfg(test)]

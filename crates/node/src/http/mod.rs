@@ -27,6 +27,7 @@ mod server;
 mod socket;
 mod tables;
 mod tokens;
+mod transfers;
 mod uploads;
 
 use std::sync::Arc;
@@ -71,6 +72,7 @@ fn router() -> Router<App> {
         .routes(routes!(fits::open_fit, fits::list_fits))
         .routes(routes!(fits::follow_fit, fits::delete_fit))
         .routes(routes!(fits::cancel_fit))
+        .routes(routes!(transfers::check_transfer))
         .routes(routes!(evaluations::submit, evaluations::list_evaluations))
         .routes(routes!(evaluations::follow_evaluation))
         .routes(routes!(evaluations::cancel_evaluation))

@@ -2,6 +2,7 @@
 
 mod columns;
 mod file;
+mod meaning;
 mod new_sites;
 mod outgoing;
 mod pollutants;
@@ -11,7 +12,7 @@ mod times;
 use std::path::Path;
 use std::sync::Arc;
 
-use api::{Effects, Error, Fit};
+use api::{Effects, Error};
 use covariance::Model;
 use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
@@ -87,7 +88,7 @@ pub struct ColumnOptions {
     /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
     #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
     #[serde(skip_serializing_if = "Option::is_none")]
-    centre: Option<Centre>,
+    pub centre: Option<Centre>,
 
     // Lets a file with gaps be used as it is. Off, since a gap may be a sign of a misread file, and dropping it
     // changes the answer. Turn it on once the gaps are understood. Nothing was measured. See "The user's own
@@ -273,34 +274,6 @@ impl Data {
         self.pollutants.as_ref().map_or(&[], |it| it.column.ranks())
     }
 
-    /// Fails if a pollutant had the other place in a fit, since the parameters go by place.
-    pub fn check_pollutants(&self, fitted: &ColumnOptions) -> Result<(), Error> {
-        let [first, second] = self.pollutants() else { return Ok(()) };
-        let pieces = |names: &str| Vec::from_iter(names.split(',').map(|it| it.trim().to_lowercase()));
-        let (earlier, value) = (pieces(fitted.value()), fitted.value());
-        let is_same = earlier == [pieces(first), pieces(second)].concat();
-        if !is_same && (earlier.starts_with(&pieces(second)) || earlier.ends_with(&pieces(first))) {
-            return Err(invalid(format!(
-                "the fit has its pollutants in the order {value}; keep that in --value, or fit again"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Fails if a fit had another kind of coordinates, since its range may then be in another unit.
-    pub fn check_sites(&self, fitted: &ColumnOptions) -> Result<(), Error> {
-        let (other, kind) = match self.sites.geographic {
-            true => (&fitted.coordinates, "projected, and these are in degrees"),
-            false => (&fitted.lon_lat, "in degrees, and these are projected"),
-        };
-        if other.is_empty() {
-            return Ok(());
-        }
-        Err(invalid(format!(
-            "the fit's sites were {kind}; fit again, or give the parameters as flags if the projected ones are in km"
-        )))
-    }
-
     /// The `covariance` that the user has named, and for two pollutants the one that has them.
     pub fn covariance(&self, covariance: Option<String>) -> Option<String> {
         let both = covariance.iter().map(String::as_str).chain([covariance::Extension::Bivariate.name()]);
@@ -338,18 +311,6 @@ impl Data {
 }
 
 impl ColumnOptions {
-    /// Of a fit that another client started, for a file that has the cluster's names.
-    pub fn of_fit(fit: &Fit) -> Self {
-        Self {
-            noise: fit.noise.clone(),
-            replicate: fit.replicate.clone(),
-            effects: fit.effects.clone(),
-            nugget_by: fit.nugget_by.clone(),
-            centre: fit.centre,
-            ..Self::default()
-        }
-    }
-
     /// What they say of the rows of a file that is not at hand.
     pub fn marks(&self) -> Marks {
         Marks {
@@ -373,7 +334,7 @@ impl ColumnOptions {
         ))
     }
 
-    /// These flags, with what they leave open taken from `earlier`.
+    /// These flags, with what they leave open taken from `earlier`. That leaves out the centre, which is part of a fit's meaning.
     pub fn or(&self, earlier: Self) -> Self {
         let sites = if self.coordinates.is_empty() && self.lon_lat.is_empty() { &earlier } else { self };
         let value = self.value.clone().or_else(|| earlier.value.clone());
@@ -387,7 +348,7 @@ impl ColumnOptions {
             effects: self.effects.clone().or_else(|| earlier.effects.clone()),
             nugget_by: self.nugget_by.clone().or_else(|| earlier.nugget_by.clone()),
             nugget_levels: earlier.nugget_levels.clone(),
-            centre: self.centre.or(earlier.centre),
+            centre: self.centre,
             drop_missing: self.drop_missing || earlier.drop_missing,
             reading: self.reading.clone().or(earlier.reading.clone()),
             ..sites.clone()

@@ -12,19 +12,6 @@ use super::{Data, Rows, converted};
 use crate::cli::invalid;
 
 impl Data {
-    /// Fails unless the times are of the same kind as those of a fit, whose ranges in time are in their unit.
-    pub fn check_times(&self, fit_is_dated: Option<bool>) -> Result<(), Error> {
-        let kind = |is_dated| if is_dated { "dates, which count days" } else { "plain numbers" };
-        match (fit_is_dated, self.columns.dated) {
-            (Some(fitted), Some(own)) if fitted != own => Err(invalid(format!(
-                "the fit's times were {}, but this data's are {}; write them alike, or fit again",
-                kind(fitted),
-                kind(own)
-            ))),
-            _ => Ok(()),
-        }
-    }
-
     /// The cluster's names for the time, and for all that is read from the same columns. None unless the model is in time.
     pub fn time_names(&self) -> Vec<String> {
         self.timed().flat_map(Column::names).collect()

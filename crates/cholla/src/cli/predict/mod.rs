@@ -144,7 +144,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, map) =
         (Destination::of(&options.out, Format::CsvOrTiff)?, Destination::of(&options.map, Format::Png)?);
     let regions_out = Destination::of(&options.regions_out, Format::Csv)?;
-    let Given { data, model, mean } = options.given.load()?;
+    let Given { data, model, mean, warnings } = options.given.load()?;
     let period = Period::new(&options.period, &data)?;
     let mut places = Places::new(&options.places, &data, mean.as_ref(), period.as_ref())?;
     if options.map.is_some() && places.axes.len() > 2 {
@@ -198,6 +198,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     predictor.finish();
     session.tidy(&outcome).await;
     let (mut all, _) = outcome?;
+    all.warnings.extend(warnings);
     if let Some(warning) = options.crs.and_then(geotiff::warning) {
         super::output::note(format_args!("warning: {warning}"));
         all.warnings.push(warning);

@@ -123,7 +123,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if options.screen.is_some_and(|limit| !limit.is_finite()) {
         return Err(invalid("--screen takes a number of standard errors, such as 4").into());
     }
-    let Given { data, model, mean } = options.given.load()?;
+    let Given { data, model, mean, warnings } = options.given.load()?;
     let (folds, table) = (options.folds.deal(&data)?, data.table()?);
 
     let mut interrupts = Interrupts::catch()?;
@@ -143,7 +143,8 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let outcome = session.attend(&mut interrupts, work).await;
     predictor.finish();
     session.tidy(&outcome).await;
-    let outcome = outcome?;
+    let mut outcome = outcome?;
+    outcome.warnings.extend(warnings);
 
     let coordinates = Vec::from_iter(data.dataset.axes().iter().map(|axis| &*table.0[axis]));
     let summary = summarize(&outcome, (&data, &coordinates, &model), folds.as_ref(), options.level)?;

@@ -1,0 +1,81 @@
+"""What a fit's parameters mean. They carry the fit's record of that, and the cluster checks it against any other model.
+
+`Parameters` hold the record. A plain number in a mapping or an array cannot, but no other number has all the digits of an
+estimate, so the session looks its record up by those.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, TypeAlias
+
+from .data import Data
+from .errors import ChollaError, InvalidInput
+
+# As the HTTP API has it.
+Meaning: TypeAlias = dict[str, Any]
+
+# The records of the fits that have found an estimate, by its name and value. A number that the user has fixed has none.
+_of_estimates: dict[tuple[str, float], list[Meaning] | None] = {}
+
+
+@dataclass(frozen=True)
+class Transferred:
+    """What goes with a fit's parameters: the `centre` of its anisotropy, and `warnings` for whatever is made from them."""
+
+    centre: list[float] | None = None
+    warnings: tuple[str, ...] = ()
+
+
+def of_data(data: Data) -> Meaning:
+    """The part of a record that only the client knows: what the user's columns are."""
+    axes, marks, levels = data.axes, data.marks, [str(level) for level in data.marks.nugget_levels(data.frame)]
+    columns, expression = [str(name) for name in data.terms.response], data.terms.response_expression
+    meaning: Meaning = {"geographic": axes.geographic, "coordinates": [str(name) for name in axes.names], **axes.projection}
+    meaning |= {role: str(name) for role, name in marks.columns().items() if role != "pollutant"}
+    if marks.time is not None:
+        meaning["dated"] = data.frame[marks.time].dtype.kind == "M"
+    if marks.pollutant:
+        return meaning | {"response": levels}
+    meaning |= {"response": [expression], "expressions": {expression: columns}} if expression else {"response": columns}
+    return meaning | ({"levels": levels} if levels else {})
+
+
+def remember(estimates: Mapping[str, float], meaning: Meaning) -> None:
+    for name, value in estimates.items():
+        # One that ended at a bound may be a round number.
+        if float(f"{value:.10g}") != value:
+            known = _of_estimates.setdefault((name, float(value)), [])
+            if known is not None and meaning not in known:
+                known.insert(0, meaning)
+
+
+def remember_as_typed(values: Mapping[str, float]) -> None:
+    """A fit will give these back among its estimates."""
+    for pair in values.items():
+        _of_estimates.setdefault(pair, None)
+
+
+def transfer(values: Mapping[str, float], carried: Mapping[str, Meaning], to: Meaning, ask: Callable[[Any], Any]) -> Transferred:
+    """Refuses `values` that would mean something else in the model `to`. Those in `carried` have brought their own record."""
+    groups: list[tuple[list[Meaning], list[str]]] = []
+    for name, value in values.items():
+        if records := [carried[name]] if name in carried else _of_estimates.get((name, value)):
+            if (names := next((names for others, names in groups if others == records), None)) is None:
+                groups.append((records, names := []))
+            names.append(name)
+    answers = [_of_any(records, names, to, ask) for records, names in groups]
+    centre = next((it["centre"] for it in answers if "centre" in it), None)
+    return Transferred(centre, tuple(dict.fromkeys(warning for it in answers for warning in it.get("warnings", []))))
+
+
+def _of_any(records: list[Meaning], names: list[str], to: Meaning, ask: Callable[[Any], Any]) -> Any:
+    """Two fits can find the same digits, as those of `log(value)` and of a column of logarithms do. Either will do then."""
+    if to in records or to | {"converged": True} in records:
+        return {}
+    refusals: list[ChollaError] = []
+    for record in records:
+        try:
+            return ask({"from": record, "to": to, "parameters": names})
+        except InvalidInput as refusal:
+            refusals.append(refusal)
+    raise refusals[0]

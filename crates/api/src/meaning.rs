@@ -1,0 +1,359 @@
+//! What a fit's parameters mean, and the one check of whether they mean the same for other data.
+
+use std::collections::BTreeMap;
+
+use covariance::{EFFECT_VARIANCE, Extension, Model, Role};
+use geometry::Centre;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Effects, Error, Fit, Opaque, Transform, invalid, model_named};
+
+const UNCONVERGED: &str = "the fit has not converged, so this rests on estimates that may be far off; fit again, starting from them";
+const MOST_COLUMNS: usize = 100;
+/// Two units of length count as one if they differ by less than this share, as the two kinds of feet do.
+const SAME_UNIT: f64 = 1e-5;
+
+/// A model and its data in the user's terms. A field that is left out is not known, or does not apply.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Meaning {
+    /// As in an evaluation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub covariance: Option<String>,
+    /// As in an evaluation.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transform: Option<Transform>,
+    /// Whether the coordinates are longitude and latitude, so that ranges are in km.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub geographic: Option<bool>,
+    /// The coordinates, in order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub coordinates: Vec<String>,
+    /// The unit of projected coordinates, in metres.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metres: Option<f64>,
+    /// The name of their coordinate system.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub system: Option<String>,
+    /// For anisotropy on the sphere: where `angle` is measured.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<[f64; 2]>)]
+    pub centre: Option<Centre>,
+    /// What is modelled: one variable, or two pollutants.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub response: Vec<String>,
+    /// The times, under a covariance in time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<String>,
+    /// Whether those are dates, so that ranges in time are in days.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dated: Option<bool>,
+    /// The known error variances.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub noise: Option<String>,
+    /// The labels of replicates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replicate: Option<String>,
+    /// The labels of random effects. Without them, an `effect_variance` is that of the sites.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effects: Option<String>,
+    /// The labels that have a nugget each.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nugget_by: Option<String>,
+    /// Those labels, in the order of `nugget`, `nugget2` and so on.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub levels: Vec<String>,
+    /// Each variable above is a column, unless it is listed here with the columns that it is computed from, as in
+    /// `{"log(zinc)": ["zinc"]}`.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub expressions: BTreeMap<String, Vec<String>>,
+    /// Whether the fit has converged.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub converged: Option<bool>,
+}
+
+/// A question: do some of a fit's parameters mean the same for other data?
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Transfer {
+    /// The fit's `meaning`.
+    pub from: Meaning,
+    /// The other model and its data. Leave its `centre` out to be told the fit's.
+    pub to: Meaning,
+    /// The names of the parameters.
+    pub parameters: Vec<String>,
+}
+
+/// What goes with parameters that do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Transferred {
+    /// The `centre` that their evaluations must have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<[f64; 2]>)]
+    pub centre: Option<Centre>,
+    /// What to say of anything that is made from them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
+}
+
+/// The one field of a fit's `data` that the cluster reads.
+#[derive(Deserialize)]
+struct Declaration {
+    meaning: Option<Meaning>,
+}
+
+impl Meaning {
+    /// What a client has declared in a fit's `data`, if anything.
+    pub fn declared_in(data: &Opaque) -> Option<Self> {
+        data.read::<Declaration>().ok()?.meaning
+    }
+
+    /// The record of a finished fit: this declaration, completed by what the cluster knows.
+    pub fn of(self, fit: &Fit) -> Self {
+        Self {
+            covariance: fit.covariance.clone(),
+            transform: fit.transform,
+            centre: fit.centre,
+            effects: self.effects.or_else(|| Effects::column(fit.effects.as_ref())),
+            converged: fit.converged,
+            ..self
+        }
+    }
+
+    /// Refuses any of this fit's `parameters` that would mean something else in the model `to`.
+    pub fn transfer<'a>(
+        &self,
+        parameters: impl IntoIterator<Item = &'a str>,
+        to: &Self,
+    ) -> Result<Transferred, Error> {
+        let models = [self.model()?, to.model()?];
+        let warnings = Vec::from_iter((self.converged == Some(false)).then(|| UNCONVERGED.into()));
+        let mut transferred = Transferred { centre: None, warnings };
+        for name in parameters {
+            let role = match name {
+                _ if name.starts_with("nugget") => Role::Nugget,
+                _ if name == EFFECT_VARIANCE.name => Role::Effect,
+                // It is the ratio of two pollutants' units.
+                "scale2" => Role::Variance,
+                _ => models[0].role(models[0].index(name).map_err(invalid)?),
+            };
+            let mismatch = match role {
+                Role::Shape(_) => None,
+                Role::Range => self.other_distances(to).or_else(|| other_family(&models)),
+                Role::TimeRange => self.other_times(to).or_else(|| other_lags(&models)),
+                Role::Ratio(_) | Role::Angle(_) => {
+                    transferred.centre = self.centre;
+                    self.other_directions(to)
+                }
+                Role::Variance | Role::Nugget | Role::Effect | Role::Shift => {
+                    self.other_pollutants(to).or_else(|| self.other_scale(to))
+                }
+            };
+            if let Some(mismatch) = mismatch.or_else(|| self.other_owner(name, to)) {
+                return Err(invalid(format!(
+                    "{mismatch}, so its `{name}` does not apply here. Fit again; or if that is meant, give the \
+                     parameters as plain numbers of at most 10 digits"
+                )));
+            }
+        }
+        Ok(transferred)
+    }
+
+    fn model(&self) -> Result<Model, Error> {
+        let columns = self.expressions.values().map(Vec::len).max().unwrap_or(0);
+        if self.coordinates.len() > 3 || self.response.len() > 2 || columns > MOST_COLUMNS {
+            return Err(invalid(format!(
+                "a model has at most three coordinates and two responses, each from at most {MOST_COLUMNS} columns"
+            )));
+        }
+        model_named(self.covariance.as_deref(), self.transform)
+    }
+
+    // Each of the following describes a mismatch, if there is one.
+
+    fn other_sites(&self, to: &Self) -> Option<String> {
+        let kind = |is_geographic| if is_geographic { "in degrees" } else { "projected" };
+        if let Some((own, other)) = self.geographic.zip(to.geographic).filter(|(own, other)| own != other) {
+            return Some(format!("the fit's sites were {}, and these are {}", kind(own), kind(other)));
+        }
+        self.other_formulas("coordinates were", &self.coordinates, to, &to.coordinates)
+    }
+
+    fn other_distances(&self, to: &Self) -> Option<String> {
+        self.other_sites(to).or_else(|| {
+            let (own, other) = self.metres.zip(to.metres)?;
+            ((own / other - 1.0).abs() > SAME_UNIT).then(|| {
+                format!("the fit's coordinates were in units of {own} m, and these are in units of {other} m")
+            })
+        })
+    }
+
+    fn other_directions(&self, to: &Self) -> Option<String> {
+        let order = || {
+            let are_swapped = is_reordered(&self.coordinates, &to.coordinates);
+            are_swapped
+                .then(|| format!("the fit has its coordinates in the order {}", self.coordinates.join(",")))
+        };
+        let system = || {
+            let (own, other) = self.system.as_ref().zip(to.system.as_ref())?;
+            (own != other)
+                .then(|| format!("the fit took its north from {own}, and these sites are in {other}"))
+        };
+        let centre = || {
+            let (own, other) = self.centre.zip(to.centre).filter(|(own, other)| own != other)?;
+            let [[lon, lat], [other_lon, other_lat]] = [own, other].map(<[f64; 2]>::from);
+            Some(format!(
+                "the fit has the centre {lon},{lat}, which this model must be given in place of {other_lon},{other_lat}"
+            ))
+        };
+        self.other_sites(to).or_else(order).or_else(system).or_else(centre)
+    }
+
+    fn other_times(&self, to: &Self) -> Option<String> {
+        let kind = |is_dated| if is_dated { "dates, which count days" } else { "plain numbers" };
+        if let Some((own, other)) = self.dated.zip(to.dated).filter(|(own, other)| own != other) {
+            return Some(format!("the fit's times were {}, and this data's are {}", kind(own), kind(other)));
+        }
+        self.other_formulas("times were", self.time.as_slice(), to, to.time.as_slice())
+    }
+
+    /// A pollutant has the other's place. Parameters go by place.
+    pub fn other_pollutants(&self, to: &Self) -> Option<String> {
+        is_reordered(&self.response, &to.response)
+            .then(|| format!("the fit has its pollutants in the order {}", self.response.join(",")))
+    }
+
+    fn other_scale(&self, to: &Self) -> Option<String> {
+        let scale =
+            |it: &Self| it.transform.map_or("the values", |Transform::Log| "logarithms, by its transform");
+        if self.transform != to.transform {
+            return Some(format!("the fit is of {}, and this model is of {}", scale(self), scale(to)));
+        }
+        // A model of one pollutant may take the parameters of the first of two.
+        let count = self.response.len().min(to.response.len());
+        self.other_formulas("response was", &self.response[..count], to, &to.response[..count])
+    }
+
+    /// The parameter belongs to other rows: those of another level, or those that share an effect.
+    fn other_owner(&self, name: &str, to: &Self) -> Option<String> {
+        if name == EFFECT_VARIANCE.name && self.effects.is_some() != to.effects.is_some() {
+            let of =
+                |it: &Self| it.effects.as_ref().map_or("the sites".into(), |labels| format!("`{labels}`"));
+            return Some(format!(
+                "the fit has the effects of {}, and this model those of {}",
+                of(self),
+                of(to)
+            ));
+        }
+        let number = name.strip_prefix("nugget")?;
+        let place = if number.is_empty() { 0 } else { number.parse::<usize>().ok()?.checked_sub(1)? };
+        let (own, other) = (self.levels.get(place)?, to.levels.get(place)?);
+        (!is_same_label(own, other))
+            .then(|| format!("the fit's nugget was estimated for {own:?}, and not for {other:?}"))
+    }
+
+    /// Some variables are computed otherwise. Their columns may have other names.
+    fn other_formulas(&self, what: &str, own: &[String], to: &Self, others: &[String]) -> Option<String> {
+        let are_alike = own.iter().map(|it| self.form(it)).eq(others.iter().map(|it| to.form(it)));
+        (!are_alike && !own.is_empty() && !others.is_empty())
+            .then(|| format!("the fit's {what} `{}`, and not `{}`", own.join(", "), others.join(", ")))
+    }
+
+    /// A variable's expression with a blank for each column, as `log(_)` is for `np.log(zinc)`.
+    fn form(&self, variable: &str) -> String {
+        let Some(columns) = self.expressions.get(variable) else { return "_".into() };
+        let is_of_a_word = |letter: char| letter.is_alphanumeric() || "_.".contains(letter);
+        let mut form = String::new();
+        // Every other part is a name in backticks.
+        for (nth, part) in variable.split('`').enumerate() {
+            for piece in (if nth % 2 == 1 { "_" } else { part }).split_inclusive(|it| !is_of_a_word(it)) {
+                let (word, rest) = piece.split_at(piece.trim_end_matches(|it| !is_of_a_word(it)).len());
+                let is_column = columns.iter().any(|column| column == word);
+                form += if is_column { "_" } else { word.trim_start_matches("np.") };
+                form += rest.trim();
+            }
+        }
+        form
+    }
+}
+
+fn other_family([own, other]: &[Model; 2]) -> Option<String> {
+    let [own, other] = [own, other].map(|model| model.family().name());
+    (own != other).then(|| format!("the fit has the covariance {own}, and this model has {other}"))
+}
+
+fn other_lags([own, other]: &[Model; 2]) -> Option<String> {
+    (own.has(Extension::Spacetime) != other.has(Extension::Spacetime))
+        .then(|| format!("the fit has the covariance {}, and this model has {}", own.name(), other.name()))
+}
+
+/// Whether a name of one list has another place in the other.
+fn is_reordered(own: &[String], others: &[String]) -> bool {
+    let has_moved = |(place, name): (usize, &String)| {
+        let is_it = |other: &String| is_same_label(name, other);
+        !others.get(place).is_some_and(is_it) && others.iter().any(is_it)
+    };
+    own.iter().enumerate().any(has_moved)
+}
+
+/// Clients spell numbers and truth values in their own ways.
+fn is_same_label(one: &str, other: &str) -> bool {
+    let number = |text: &str| text.trim().parse::<f64>().ok();
+    one.trim().to_lowercase() == other.trim().to_lowercase()
+        || number(one).is_some_and(|it| Some(it) == number(other))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The parameters of an anisotropic fit in time that a model with these `changes` refuses.
+    fn refused(changes: &Value) -> Vec<&'static str> {
+        let fit = json!({
+            "covariance": "anisotropic,spacetime", "geographic": false, "coordinates": ["x", "y"], "metres": 1,
+            "system": "UTM 32", "response": ["np.log(g)"], "expressions": {"np.log(g)": ["g"]}, "dated": true,
+            "levels": ["1", "b"],
+        });
+        let mut other = fit.clone();
+        other.as_object_mut().unwrap().extend(changes.as_object().unwrap().clone());
+        let [fit, other] = [fit, other].map(|it| serde_json::from_value::<Meaning>(it).unwrap());
+        let names = [
+            "variance",
+            "range",
+            "smoothness",
+            "nugget",
+            "nugget2",
+            "angle",
+            "time_range",
+            "effect_variance",
+        ];
+        names.into_iter().filter(|name| fit.transfer([*name], &other).is_err()).collect()
+    }
+
+    #[test]
+    fn each_mismatch_refuses_just_the_parameters_that_it_changes() {
+        let variances = &["variance", "nugget", "nugget2", "effect_variance"][..];
+        for (changes, expected) in [
+            (json!({"coordinates": ["east", "north"], "metres": null, "system": null}), &[][..]),
+            (json!({"response": ["log( `p m` )"], "expressions": {"log( `p m` )": ["p m"]}}), &[]),
+            (json!({"levels": ["1.0", "B"]}), &[]),
+            (json!({"geographic": true}), &["range", "angle"]),
+            (json!({"coordinates": ["x", "y", "z"]}), &["range", "angle"]),
+            (json!({"metres": 1000}), &["range"]),
+            (json!({"coordinates": ["y", "x"]}), &["angle"]),
+            (json!({"system": "UTM 33"}), &["angle"]),
+            (json!({"dated": false}), &["time_range"]),
+            (json!({"covariance": "anisotropic,separable"}), &["time_range"]),
+            (json!({"transform": "log"}), variances),
+            (json!({"response": ["g"]}), variances),
+            (json!({"response": ["log10(g)"], "expressions": {"log10(g)": ["g"]}}), variances),
+            (json!({"levels": ["1", "c"]}), &["nugget2"]),
+            (json!({"effects": "day"}), &["effect_variance"]),
+        ] {
+            assert_eq!(refused(&changes), expected, "{changes}");
+        }
+    }
+}

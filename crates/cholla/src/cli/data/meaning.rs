@@ -1,0 +1,66 @@
+//! The shell's columns as a fit's [`Meaning`], and the reverse.
+
+use api::{Effects, Error, Meaning};
+use covariance::Model;
+
+use super::{ColumnOptions, Data};
+use crate::cli::invalid;
+
+impl Data {
+    /// That of this `model` on these rows.
+    pub fn meaning(&self, model: &Model) -> Meaning {
+        let response = match self.pollutants() {
+            [] => vec![self.columns.value().into()],
+            pair => pair.to_vec(),
+        };
+        Meaning { response, ..self.columns.meaning(model) }
+    }
+}
+
+impl ColumnOptions {
+    /// That of this `model` on the rows that were read with these options.
+    pub fn meaning(&self, model: &Model) -> Meaning {
+        let coordinates = [&self.coordinates[..], &self.lon_lat].concat();
+        let count = if model.has(covariance::Extension::Bivariate) { 2 } else { 1 };
+        Meaning {
+            covariance: api::covariance_of(model),
+            transform: api::Transform::of(model),
+            geographic: (!coordinates.is_empty()).then_some(!self.lon_lat.is_empty()),
+            coordinates,
+            centre: self.centre,
+            response: self.value().splitn(count, ',').map(|name| name.trim().into()).collect(),
+            time: model.has_time().then(|| self.time.clone().unwrap_or(geometry::TIME.into())),
+            dated: self.dated,
+            noise: self.noise.clone(),
+            replicate: self.replicate.clone(),
+            effects: Effects::column(self.effects.as_ref()),
+            nugget_by: self.nugget_by.clone(),
+            levels: self.nugget_levels.clone(),
+            ..Meaning::default()
+        }
+    }
+
+    /// The columns of a fit that another client has made. The shell has no formulas, so it refuses a fit that needs one.
+    pub fn of(meaning: &Meaning) -> Result<Self, Error> {
+        if let Some(expression) = meaning.expressions.keys().next() {
+            return Err(invalid(format!(
+                "the fit is of `{expression}`, which the shell cannot compute; use it where it was made, or make that \
+                 a column and fit again"
+            )));
+        }
+        let (names, is_geographic) = (meaning.coordinates.clone(), meaning.geographic == Some(true));
+        let (lon_lat, coordinates) = if is_geographic { (names, Vec::new()) } else { (Vec::new(), names) };
+        Ok(Self {
+            coordinates,
+            lon_lat,
+            value: (!meaning.response.is_empty()).then(|| meaning.response.join(",")),
+            time: meaning.time.clone(),
+            noise: meaning.noise.clone(),
+            replicate: meaning.replicate.clone(),
+            effects: meaning.effects.clone().map(Effects::Column),
+            nugget_by: meaning.nugget_by.clone(),
+            nugget_levels: meaning.levels.clone(),
+            ..Self::default()
+        })
+    }
+}

@@ -1,0 +1,14 @@
+//! `/v1/transfers`: whether a fit's parameters apply to other data. Nothing is kept.
+
+use api::{Transfer, Transferred};
+use axum::Json;
+
+use super::errors::Reply;
+use super::extract::{Bearer, Document};
+
+/// Check that some of a fit's parameters mean the same in another model. A refusal names the mismatch.
+#[utoipa::path(post, path = "/v1/transfers", tag = "fits", request_body = Transfer,
+    responses((status = OK, body = Transferred)))]
+pub async fn check_transfer(_: Bearer, Document(asked): Document<Transfer>) -> Reply<Transferred> {
+    asked.from.transfer(asked.parameters.iter().map(String::as_str), &asked.to).map(Json)
+}
