@@ -173,6 +173,46 @@ def test_a_prediction_of_r_keeps_its_scale_or_is_refused(in_r):
     """)
 
 
+def test_every_client_has_the_same_scores_without_the_rows_that_are_set_aside(table, connection, ask, in_r, tmp_path):
+    table = table.assign(noise=np.where(table.index < 5, 1e6, 0.001), zinc=table["zinc"] + 90 * (table.index < 5))
+    point, sites = {"variance": 0.3, "range": 2e4, "smoothness": 0.5, "nugget": 0.01}, ["east", "north"]
+    table.to_csv(data := tmp_path / "noisy.csv", index=False)
+    listed = ",".join(f"{name}={value}" for name, value in point.items())
+    for transform in None, "log":
+        whole, sound = (
+            cholla.Model(rows, "zinc", coordinates=sites, noise="noise", transform=transform, cluster=connection).validate(point)
+            for rows in (table, table[5:])
+        )
+        scores = whole.scores(0.8)
+        assert list(scores) == pytest.approx(list(sound.scores(0.8)), rel=1e-3)
+        assert list(whole.rows["set_aside"]) == list(table.index < 5) and "set_aside" not in sound.rows
+        assert pickle.loads(pickle.dumps(whole)).scores(0.8).equals(scores)
+        flags = ["--value=zinc", "--coordinates=east,north", "--noise=noise", "--level=0.8", *["--transform=log"] * bool(transform)]
+        found = ask("validate", data, "--covariance=matern", "--with", listed, *flags, "--out", tmp_path / "rows.csv")
+        assert [found[name] for name in scores.index] == pytest.approx(list(scores), rel=1e-6)
+        assert (found["set_aside"]["rows"], found["unscored"], pd.read_csv(tmp_path / "rows.csv")["set_aside"].sum()) == (5, 0, 5)
+        options = f'transform = "log", fixed = c(shift = 0, {listed})' if transform else f"fixed = c({listed})"
+        printed = in_r(f"""
+          found <- cholla_validate(cholla(zinc ~ 1, "noisy.csv", ~ east + north, noise = ~ noise, {options}), level = 0.8)
+          cat(sprintf("%.17g", c(found$scores, sum(found$rows$set_aside))))
+        """)
+        assert list(map(float, printed.split())) == pytest.approx([*scores, 5], rel=1e-6)
+
+
+def test_every_client_notes_the_terms_that_r_finds_too_smooth_to_test(table, cluster, connection, in_r):
+    printed = in_r("""
+      fit <- cholla(zinc ~ height + day, d, ~ east + north, fixed = held)
+      stopifnot(identical(unname(is.na(summary(fit)$coefficients[, 4])), c(TRUE, TRUE, FALSE)))
+      print(fit)
+    """)
+    note = "The standard error may be too small for `intercept`, `height`, as the data span too few ranges for so smooth a term."
+    model = cholla.Model(table, "zinc ~ height + day", coordinates=["east", "north"], cluster=connection)
+    fit = model.fit(fixed=FIXED)
+    assert note in " ".join(printed.split()) and note in fit.summary()
+    assert note in shell("fits", "follow", fit.id, "--server", cluster.urls[0], env={"CHOLLA_TOKEN": cluster.token}).stdout
+    assert model.fit(fixed=fit.parameters._asdict()).notes == []
+
+
 def test_the_cluster_completes_and_checks_the_record_of_a_fit_over_http(cluster, table, ask, tmp_path):
     table[["lon", "lat"]].assign(value=table["zinc"]).to_csv(data := tmp_path / "data.csv", index=False)
     dataset = cluster.request("POST", "/v1/datasets", data.read_bytes())["id"]
@@ -188,5 +228,10 @@ def test_the_cluster_completes_and_checks_the_record_of_a_fit_over_http(cluster,
     question = {"from": record, "to": declared | model, "parameters": ["variance", "angle"]}
     assert cluster.request("POST", "/v1/transfers", question) == {"centre": [10, 51]}
     assert "logarithms" in refusal(cluster.request, "POST", "/v1/transfers", question | {"to": declared}).message
-    (saved := tmp_path / "fit.json").write_text(json.dumps(fitted()))
+    (saved := tmp_path / "fit.json").write_text(json.dumps(bare := fitted()))
+    assert bare["meaning"] == record
+    table[["east", "north", "zinc"]].set_axis(["x", "y", "value"], axis=1).to_csv(metres := tmp_path / "metres.csv", index=False)
+    assert "were in degrees" in ask("loglik", metres, "--fit", saved, "--coordinates=x,y")["error"]["message"]
+    # As an earlier client asks.
+    saved.write_text(json.dumps(fitted(name="log(zinc) ~ 1")))
     assert "does not say which coordinates" in ask("loglik", data, "--fit", saved)["error"]["message"]

@@ -310,6 +310,7 @@ for listing in ["fits/{id}", "fits/{id}/evaluations", "fits/{id}/history", "fits
     crowd_on(f"GET /v1/{listing}")
 for small in ["/v1/covariances", "/v1/covariances/{name}", "/v1/quotas", "/v1/ready", "/v1/status", "/metrics", "/metrics/cluster"]:
     crowd_on(f"GET {small}")
+crowd_on("POST /v1/scores", body=bytes(range(251)) * 4096)
 crowd_on("POST /v1/transfers", body={"from": {"response": ["a"] * 1500}, "to": {"response": ["b"] * 1500}, "parameters": ["nugget"] * 80})
 crowd_on("GET /v1/fits/{id}", "/v1/fits/{id}?wait=300")
 crowd_on("GET /v1/fits/{id}/evaluations/{seq}", "/v1/fits/{id}/evaluations/1?wait=300")

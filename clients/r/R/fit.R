@@ -100,7 +100,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
     loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
     surplus = fit[["surplus"]], evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster),
-    meaning = as_record(fit[["meaning"]]), had_random_term = split$had_term, loan = loan, memo = new.env(parent = emptyenv())
+    notes = as.character(fit[["notes"]]), meaning = as_record(fit[["meaning"]]), had_random_term = split$had_term, loan = loan, memo = new.env(parent = emptyenv())
   )))
 }
 

@@ -73,6 +73,7 @@ report <- function(fit, parameters, print_mean, digits) {
   if (length(fit$coefficients)) {
     cat("\nMean:\n")
     print_mean()
+    writeLines(strwrap(fit[["notes"]]))
   }
   outcome <- if (fit$converged) "converged" else "NOT converged"
   cat(sprintf("\nlogLik %.3f, AIC %.3f; %s after %d evaluations\n", fit$loglik, stats::AIC(fit), outcome, fit$evaluations))

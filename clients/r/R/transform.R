@@ -40,20 +40,6 @@ lognormal_rows <- function(fit, logs) {
   list(to_value(fit, log_mean + logs$variance / 2), variance, log_mean, logs$variance)
 }
 
-# The scores that have units, for such rows. The CRPS is that of Baran and Lerch (2015).
-lognormal_scores <- function(rows, half, level) {
-  rows <- rows[!is.na(rows$z), ]
-  deviation <- sqrt(rows$log_variance)
-  shifted <- function(z) exp(rows$log_mean + z * deviation)
-  tails <- stats::pnorm(rows$z - deviation) - stats::pnorm(-deviation / sqrt(2))
-  outside <- pmax(shifted(-half) - shifted(rows$z), shifted(rows$z) - shifted(half), 0)
-  c(
-    rmse = sqrt(mean((rows$value - rows$mean)^2)), mae = mean(abs(rows$value - rows$mean)),
-    crps = mean(shifted(rows$z) * (2 * stats::pnorm(rows$z) - 1) - 2 * shifted(deviation / 2) * tails),
-    interval_score = mean(shifted(half) - shifted(-half) + 2 * outside / (1 - level))
-  )
-}
-
 # Whether an expression only adds columns and changes their units, so that it commutes with taking a mean.
 is_linear <- function(expression) {
   if (!is.call(expression) || !length(all.vars(expression))) return(TRUE)

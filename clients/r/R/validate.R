@@ -1,4 +1,5 @@
 USUAL_FOLDS <- 10
+SCORES <- c("rmse", "mae", "crps", "interval_score", "coverage", "mean_squared_z")
 # What the earlier terms leave of a covariate is only rounding below the first share of its length, and sets a row apart above the second.
 ROUNDING <- 1e-12
 APART <- 1e-9
@@ -33,6 +34,7 @@ APART <- 1e-9
 #' @return `cholla_validate()` returns a list. Its `scores` are the RMSE, MAE, CRPS, interval score and coverage. Its `rows` have the
 #'   coordinates, `value`, `mean`, the `variance` of the measurement and the standardized residual `z`. A row that alone, or with
 #'   its fold, determines a coefficient of the mean has no prediction, and is not scored.
+#'   Nor are rows that a huge known noise sets aside. If there are any, the column `set_aside` marks them.
 #'   Under a `transform` all are in the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
 #'   Where sites repeat and no folds were asked for, its `by_site` is the same with each whole site left out, which shows how well the model maps.
 #'   `cholla_regions()` returns a data frame with a row for each region.
@@ -46,42 +48,36 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   screening <- if (!isFALSE(screen)) list(screen = if (isTRUE(screen)) 4 else screen)
   if (!is.null(fold) && length(screening)) invalid("`screen` leaves out each row alone, and so takes no folds")
   fit$cautions <- warnings_of(fit, cluster)
-  if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level))
+  if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level, cluster))
   singly <- run_kriging(fit, model, NULL, screening, cluster, progress)
-  validation <- as_validation(fit, gaussian_part(singly), NULL, level)
+  validation <- as_validation(fit, gaussian_part(singly), NULL, level, cluster)
   validation$rows$flagged <- singly[["flagged"]]
   if (isTRUE(attr(singly, "sites_repeat"))) tryCatch({
     by_site <- run_kriging(fit, model, NULL, list(leave_sites_out = TRUE), cluster, progress)
-    validation$by_site <- as_validation(fit, gaussian_part(by_site), NULL, level)
+    validation$by_site <- as_validation(fit, gaussian_part(by_site), NULL, level, cluster)
   }, cholla_too_large = function(error) warning("whole sites could not be left out: ", conditionMessage(error), call. = FALSE))
   validation
 }
 
 # From the mean and the variance that were `found` for each measurement, on the scale where the model is Gaussian.
-as_validation <- function(fit, found, fold, level) {
-  half <- tail_quantiles(level)[2]
+as_validation <- function(fit, found, fold, level, cluster) {
   model <- fit$spatial
   # A row that alone determines a coefficient cannot be predicted.
   residual <- ifelse(is.finite(found$variance), to_gaussian(fit, model$columns$value) - found$mean, NA)
-  deviation <- sqrt(found$variance)
-  z <- residual / deviation
+  z <- residual / sqrt(found$variance)
   rows <- data.frame(value = response_of(fit), mean = response_of(fit) - residual, variance = found$variance, z)
   is_log <- !is.null(model[["transform"]])
   if (is_log) rows[c("mean", "variance", LOG_COLUMNS)] <- lognormal_rows(fit, found)
-  if (is_log) rows$z <- z <- replace(z, is.na(rows$mean), NA)
+  if (is_log) rows$z <- replace(z, is.na(rows$mean), NA)
   rows$fold <- fold
+  doubles <- writeBin(as.double(rbind(to_gaussian(fit, model$columns$value), found$mean, found$variance, known_noise(fit))), raw(), endian = "little")
+  scored <- request(cluster, "POST", paste0("/v1/scores?level=", exact(level), if (is_log) "&transform=log"), doubles)
+  if (!is.null(scored[["set_aside"]])) rows$set_aside <- known_noise(fit) >= scored$set_aside$least_noise
   # A third coordinate is usually called z too.
   axes <- colnames(model$sites)
   sites <- `colnames<-`(model$sites, ifelse(axes %in% names(rows), paste0("(", axes, ")"), axes))
   rows <- data.frame(sites, rows, check.names = FALSE)
-  scores <- colMeans(na.rm = TRUE, cbind(
-    rmse = residual^2, mae = abs(residual),
-    crps = deviation * (z * (2 * stats::pnorm(z) - 1) + 2 * stats::dnorm(z) - 1 / sqrt(pi)),
-    interval_score = 2 * deviation * (half + pmax(abs(z) - half, 0) / (1 - level)),
-    coverage = abs(z) <= half, mean_squared_z = z^2
-  ))
-  scores[["rmse"]] <- sqrt(scores[["rmse"]])
-  if (is_log) scores[1:4] <- lognormal_scores(rows, half, level)
+  scores <- vapply(scored[SCORES], function(score) if (is.null(score)) NaN else as.double(score), 0)
   validation <- structure(list(scores = scores, rows = rows), geographic = model$geographic, class = "cholla_validation")
   with_warnings(validation, fit$cautions)
 }
@@ -102,6 +98,7 @@ print.cholla_validation <- function(x, ...) {
   }
   print(x$scores, ...)
   if (!is.null(x$rows[["flagged"]])) cat("Rows flagged:", sum(x$rows$flagged > 0), "\n")
+  if (!is.null(x$rows[["set_aside"]])) cat("Rows set aside by their noise, and not scored:", sum(x$rows$set_aside), "\n")
   cat("`$rows` has the", nrow(x$rows), "predictions.\n")
   cat(sprintf("Warning: %s\n", attr(x, "warnings")), sep = "")
   invisible(x)

@@ -60,6 +60,7 @@ One that has lost it otherwise is refused, unless this says \code{"value"} or \c
 \code{cholla_validate()} returns a list. Its \code{scores} are the RMSE, MAE, CRPS, interval score and coverage. Its \code{rows} have the
 coordinates, \code{value}, \code{mean}, the \code{variance} of the measurement and the standardized residual \code{z}. A row that alone, or with
 its fold, determines a coefficient of the mean has no prediction, and is not scored.
+Nor are rows that a huge known noise sets aside. If there are any, the column \code{set_aside} marks them.
 Under a \code{transform} all are in the value's own units, but \code{z} is that of its logarithm, whose \code{log_mean} and \code{log_variance} follow.
 Where sites repeat and no folds were asked for, its \code{by_site} is the same with each whole site left out, which shows how well the model maps.
 \code{cholla_regions()} returns a data frame with a row for each region.

@@ -115,6 +115,9 @@ impl Meaning {
             covariance: fit.covariance.clone(),
             transform: fit.transform,
             centre: fit.centre,
+            noise: self.noise.or_else(|| fit.noise.clone()),
+            replicate: self.replicate.or_else(|| fit.replicate.clone()),
+            nugget_by: self.nugget_by.or_else(|| fit.nugget_by.clone().filter(|_| self.response.len() < 2)),
             effects: self.effects.or_else(|| Effects::column(fit.effects.as_ref())),
             converged: fit.converged,
             ..self

@@ -119,6 +119,9 @@ pub struct Inference {
     /// The likelihood-ratio test, if one was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub test: Option<RatioTest>,
+    /// What to print beside the coefficients, such as that a standard error may be too small.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notes: Vec<String>,
 }
 
 impl Inference {

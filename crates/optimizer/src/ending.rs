@@ -272,7 +272,7 @@ impl Ending {
     }
 
     /// The result, once nothing more is wanted.
-    pub fn estimate(&self, options: &Optimize) -> Estimate {
+    pub fn estimate(&self, options: &Optimize, scales: &Scales) -> Estimate {
         let (best, mut warnings) = (self.space.as_evaluated(&self.best.value), self.warnings.clone());
         let (converged, withholds_loglik) = (self.converged, best.vouched().is_none());
         let Value { model, loglik, error, coefficients, .. } = best;
@@ -294,6 +294,9 @@ impl Ending {
         }
         let uncertainty = uncertainty.filter(|some| !some.names.is_empty());
         let freedom = self.space.parameters().len() + Mean::model(options.mean.as_ref()).terms();
+        let is_estimated = !self.space.parameters().is_empty();
+        let note = |it: &Estimates| scales.if_independent.note(&model, it, scales.sites);
+        let notes = Vec::from_iter(coefficients.as_ref().filter(|_| is_estimated).and_then(note));
         let mut inference = Inference {
             mean: options.mean.clone(),
             coefficients,
@@ -305,10 +308,20 @@ impl Ending {
             error_bound: Some(error / loglik.abs()).filter(|bound| bound.is_finite()),
             intervals: self.intervals(options, &mut warnings),
             test: self.test(&mut warnings),
+            notes,
         };
         inference.aic = Some(inference.aic_at(loglik));
         let (covariance, parameters) = (covariance_of(&model), (&self.space.reported(&model)).into());
-        Estimate { covariance, parameters, loglik, withholds_loglik, converged, warnings, inference }
+        Estimate {
+            covariance,
+            parameters,
+            loglik,
+            withholds_loglik,
+            converged,
+            warnings,
+            inference,
+            axes: Vec::new(),
+        }
     }
 
     fn uncertainty(&self, options: &Optimize) -> Result<Estimates, String> {

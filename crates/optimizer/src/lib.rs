@@ -18,6 +18,8 @@
 //! | `intervals`   | profile likelihood intervals                                               |
 //! | `hypothesis`  | what a likelihood-ratio test assumes, and its null distribution            |
 //! | `ending`      | what follows the climb: those three, and the result                        |
+//! | `smooth_terms` | the note on coefficients whose standard errors may be too small           |
+//! | `scores`      | how well a fitted model predicts, for a validation                         |
 //!
 //! A [`Search`] does no I/O, and what it asks for depends only on its [`Start`] and on what it has been told, on
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
@@ -34,8 +36,10 @@ mod panel_start;
 mod peaks;
 mod quadratic;
 mod scales;
+pub mod scores;
 mod scoring;
 mod shift;
+mod smooth_terms;
 mod space;
 mod start;
 mod surplus;
@@ -107,6 +111,9 @@ pub struct Estimate {
     /// Coefficients, standard errors and AIC.
     #[serde(default)]
     pub inference: Inference,
+    /// The dataset's names for its coordinates. Earlier releases did not save them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub axes: Vec<String>,
 }
 
 /// The columns of a dataset that a search reads.
@@ -176,6 +183,7 @@ pub enum Step {
 #[derive(Clone, Debug)]
 pub struct Search {
     options: Optimize,
+    axes: Vec<String>,
     scales: Scales,
     /// Why the likelihood has no maximum, if the data show that.
     unbounded: Option<String>,
@@ -259,6 +267,7 @@ impl Search {
             || options.information == Some(Information::Observed);
         let search = Self {
             options: Optimize { centre, ..options.clone() },
+            axes: dataset.axes(),
             scales,
             unbounded,
             lacks_effects: lacks_effects.clone(),
@@ -358,7 +367,8 @@ impl Search {
                     }
                     (_, None) if let Some(error) = ending.refusal() => return Step::Failed(error),
                     (_, None) => {
-                        let mut estimate = ending.estimate(options);
+                        let mut estimate =
+                            Estimate { axes: self.axes.clone(), ..ending.estimate(options, scales) };
                         estimate.warnings.extend(scales.warning().into_iter().chain(self.unbounded.clone()));
                         estimate.warnings.extend(self.lacks_effects.clone());
                         return Step::Done(Box::new(estimate));

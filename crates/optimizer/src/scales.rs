@@ -9,6 +9,7 @@ use geometry::{MarkedSites, Sites};
 use itertools::Itertools;
 
 use super::shift::Shifts;
+use super::smooth_terms::IfIndependent;
 
 /// The sites are halved at least so many times. Those that divide them have their nearest neighbour sought.
 const HALVINGS: u32 = 7;
@@ -49,6 +50,7 @@ pub struct Scales {
     pub levels_a_row: f64,
     /// Only for a model of logarithms.
     pub shifts: Option<Shifts>,
+    pub if_independent: IfIndependent,
 }
 
 /// Of the distances from a site to the nearest other one.
@@ -94,6 +96,7 @@ impl Scales {
             is_unbounded,
             levels_a_row: 0.0,
             shifts: None,
+            if_independent: IfIndependent::of(design, dataset.sites().noise().map(|it| &**it)),
         }
     }
 

@@ -79,6 +79,11 @@ class Fit:
         known = {name: self._json[name] for name in ("centre", "converged") if name in self._json}
         return dict(self.model._meaning | known | self._json.get("meaning", {}))
 
+    @property
+    def notes(self) -> list[str]:
+        """What to know of the coefficients, such as that a standard error may be too small."""
+        return list(self._json.get("notes", []))
+
     def _label(self) -> None:
         meanings.remember(self.model._labelled(self.parameters, meaning := self.meaning)._asdict(), meaning)
 
@@ -110,6 +115,7 @@ class Fit:
         lines += [f"The covariance's standard errors are from the {self.information} information."] * bool(
             self.information
         )
+        lines += self.notes
         lines += [repr(self.test)] * bool(self.test)
         return Summary("\n".join(lines + [f"warning: {warning}" for warning in self.warnings]))
 

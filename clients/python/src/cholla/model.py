@@ -662,7 +662,10 @@ class Model:
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
 
         def located(rows: pd.DataFrame) -> Validation:
-            return Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic, warnings=cautions)
+            found = Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic, None, cautions, self.cluster)
+            # It keeps the usual scores, and so can show them once the cluster has gone.
+            found.scores()
+            return found
 
         return replace(located(rows), by_site=None if by_site is None else located(by_site))
 

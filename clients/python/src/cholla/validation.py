@@ -1,25 +1,26 @@
 """How well a model predicts measurements that it has not seen."""
 
+import hashlib
 from dataclasses import dataclass, field
-from statistics import NormalDist
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 import pandas as pd
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from . import lognormal
+from .cluster import Cluster, default_cluster
 from .errors import DataWarning, InvalidInput, PredictionWarning, TooLarge, renumbering, warn
 from .files import as_csv
 from .kriging import krige
 from .placement import Placement
-from .prediction import exceedance
 from .table import check_digits
 
 if TYPE_CHECKING:
     from matplotlib.axes import Axes
 
 USUAL_FOLDS = 10
+SCORES = ("rmse", "mae", "crps", "interval_score", "coverage", "mean_squared_z")
 # What the earlier terms leave of a covariate is only rounding below the first share of its length, and sets a row apart
 # above the second.
 ROUNDING, APART = 1e-12, 1e-9
@@ -35,6 +36,7 @@ class Validation:
             scored. A coordinate with one of those names is put in brackets, as in `(z)`. Under a transform all are in
             the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
             After a screening, `flagged` is the length of the fault that a row is in, or 0.
+            If a huge known noise sets some rows aside, `set_aside` marks them, and they are not scored.
         by_site: Where sites repeat and no folds were asked for, the same with each whole site left out. That shows how
             well the model maps, whereas a row that is left out alone is mostly predicted by its own site.
         warnings: What to know before trusting it, such as that its fit has not converged.
@@ -44,6 +46,9 @@ class Validation:
     geographic: bool = field(repr=False)
     by_site: "Validation | None" = None
     warnings: tuple[str, ...] = ()
+    _cluster: Cluster | None = field(default=None, repr=False)
+    # The cluster's scores, by their level and the hash of their rows.
+    _answers: dict[tuple[float, bytes], Any] = field(default_factory=dict, repr=False)
 
     def __repr__(self) -> str:
         if self.by_site is None:
@@ -51,22 +56,27 @@ class Validation:
         return pd.DataFrame({"whole sites left out": self.by_site.scores(), "single rows left out": self.scores()}).to_string()
 
     def scores(self, level: float = 0.95) -> "pd.Series[float]":
-        """RMSE, MAE and CRPS, and the interval score and coverage of the central intervals at `level`."""
+        """RMSE, MAE and CRPS, and the interval score and coverage of the central intervals at `level`. The cluster works them out."""
         if not 0 < level < 1:
             raise InvalidInput("`level` must lie between 0 and 1")
-        z, deviation = (column.to_numpy() for column in (self._scored["z"], self._scored["variance"] ** 0.5))
-        half, density = NormalDist().inv_cdf((1 + level) / 2), np.exp(-(z**2) / 2) / np.sqrt(2 * np.pi)
-        scores = {
-            "rmse": np.sqrt(np.mean((deviation * z) ** 2)),
-            "mae": np.mean(deviation * abs(z)),
-            "crps": np.mean(deviation * (z * (2 * exceedance(z, 1, 0) - 1) + 2 * density - np.pi**-0.5)),
-            "interval_score": np.mean(2 * deviation * (half + np.maximum(abs(z) - half, 0) / (1 - level))),
-            "coverage": np.mean(abs(z) <= half),
-            "mean_squared_z": np.mean(z**2),
-        }
-        if "log_variance" in self.rows:
-            return pd.Series(scores | lognormal.scores(self._scored, half, level))
-        return pd.Series(scores)
+        rows = self._scored
+        if is_log := "log_variance" in rows:
+            mean, variance = rows["log_mean"], rows["log_variance"]
+            value = mean + rows["z"] * np.sqrt(variance)
+        else:
+            value, mean, variance = rows["value"], rows["mean"], rows["variance"]
+        body = _as_doubles(value, mean, variance, 0)
+        if (key := (level, hashlib.sha256(body).digest())) not in self._answers:
+            cluster = self._cluster if self._cluster and not self._cluster.stopped else default_cluster()
+            self._answers[key] = cluster.request("POST", f"/v1/scores?level={float(level)}" + "&transform=log" * is_log, body)
+        return pd.Series({name: self._answers[key][name] for name in SCORES}, dtype=float)
+
+    def __getstate__(self) -> dict[str, Any]:
+        """A pickle holds no token."""
+        return self.__dict__ | {"_cluster": None}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.__dict__.update({"_answers": {}} | state)
 
     def outliers(self, count: int = 10) -> pd.DataFrame:
         """The rows that disagree most with the others."""
@@ -81,7 +91,12 @@ class Validation:
 
     @property
     def _scored(self) -> pd.DataFrame:
-        return self.rows.dropna(subset="z")
+        rows = self.rows.dropna(subset="z")
+        return rows[~rows["set_aside"]] if "set_aside" in rows else rows
+
+
+def _as_doubles(*columns: ArrayLike) -> bytes:
+    return np.column_stack(np.broadcast_arrays(*columns)).astype("<f8").tobytes()
 
 
 def deal(
@@ -141,7 +156,19 @@ def hold_out(
     found = _columns(rows, request, table)
     if "screen" in request:
         found["flagged"] = kriged.further["flagged"].astype(int)
-    return found if folds is None else found.assign(fold=folds + 1), by_site
+    marks = _set_aside(placement.cluster, request, table)
+    found = found if folds is None else found.assign(fold=folds + 1)
+    return found.assign(**marks), None if by_site is None else by_site.assign(**marks)
+
+
+def _set_aside(cluster: Cluster, request: Any, table: pd.DataFrame) -> dict[str, NDArray[np.bool_]]:
+    """The column that marks such rows, if the cluster finds any. It goes by their values and their noise alone."""
+    if "noise" not in request:
+        return {}
+    value, noise = table["value"].to_numpy(), table[request["noise"]].to_numpy()
+    gaussian = np.log(value + request["parameters"]["shift"]) if "transform" in request else value
+    aside = cluster.request("POST", "/v1/scores", _as_doubles(gaussian, np.nan, np.inf, noise)).get("set_aside")
+    return {"set_aside": noise >= aside["least_noise"]} if aside else {}
 
 
 def _columns(rows: NDArray[np.float64], request: Any, table: pd.DataFrame) -> pd.DataFrame:

@@ -89,7 +89,7 @@ impl Options {
         } else if !path.exists() {
             return Err(invalid(format!("`{}` is not NAME=NUMBER, nor a saved fit", path.display())));
         }
-        let SavedFit { model, columns, terms, mean, meaning } = SavedFit::read(&path)?;
+        let SavedFit { model, columns, terms, mean, meaning } = SavedFit::read(&path)?.readable()?;
         self.start.clear();
         self.columns = self.columns.or(columns);
         self.covariance.covariance = self.covariance.covariance.take().or(api::covariance_of(&model));
@@ -305,7 +305,9 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
 
 /// The paragraphs under the estimates.
 fn remarks(inference: &api::Inference) -> String {
-    let mut text = String::new();
+    let mut text = String::from_iter(
+        inference.notes.iter().map(|note| format!("\n\n{}", crate::terminal::printable(note))),
+    );
     if let Some(information) = inference.information {
         let which = if information == api::Information::Observed { "observed" } else { "expected (Fisher)" };
         text += &format!("\n\nThe covariance's standard errors are from the {which} information.");

@@ -87,7 +87,7 @@ impl GivenOptions {
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let SavedFit { model, columns, terms, mut mean, meaning } = SavedFit::read(path)?;
+        let SavedFit { model, columns, terms, mut mean, meaning } = SavedFit::read(path)?.readable()?;
         let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
         let mut columns = self.columns.or(columns);
@@ -129,28 +129,36 @@ impl SavedFit {
             return Err(unfinished(""));
         };
         let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
-        let declared = fit.data.as_ref().and_then(Meaning::declared_in);
-        let (columns, terms, declared) = match (fit.data.as_ref().map(api::Opaque::read), declared) {
-            (Some(Ok(Reading { columns, terms, .. })), declared) => {
-                let declared = declared.unwrap_or_else(|| columns.meaning(&model));
-                (columns, terms, declared)
-            }
-            (_, Some(declared)) if !declared.coordinates.is_empty() && !declared.response.is_empty() => {
-                let covariates = Mean::model(fit.inference.mean.as_ref()).covariates;
-                let mut columns = ColumnOptions::of(&declared)?;
-                columns.effects = columns.effects.or_else(|| fit.effects.clone());
-                (columns, Terms { covariates, ..Terms::default() }, declared)
+        // A node of an earlier release shows no record, so that is completed here as a node would complete it.
+        let declared =
+            fit.meaning.clone().or_else(|| Meaning::declared_in(fit.data.as_ref()?)).unwrap_or_default();
+        let (columns, terms, meaning) = match fit.data.as_ref().map(api::Opaque::read) {
+            Some(Ok(Reading { columns, terms, meaning, .. })) => {
+                let meaning = if meaning.response.is_empty() { columns.meaning(&model) } else { meaning };
+                (columns, terms, meaning.of(&fit))
             }
             _ => {
-                return Err(invalid(format!(
-                    "the fit in {} does not say which coordinates and values it is of; use it where it was made, \
-                     give its parameters as flags, or fit again",
-                    path.display()
-                )));
+                let (meaning, covariates) =
+                    (declared.of(&fit), Mean::model(fit.inference.mean.as_ref()).covariates);
+                let mut columns = ColumnOptions::of(&meaning);
+                columns.effects = columns.effects.or_else(|| fit.effects.clone());
+                (columns, Terms { covariates, ..Terms::default() }, meaning)
             }
         };
-        // A node of an earlier release shows no record, so it is made here as a node would make it.
-        let meaning = declared.of(&fit);
         Ok(Self { model, columns, terms, mean: fit.inference.mean, meaning })
+    }
+
+    /// Refuses a fit that the shell cannot read a file for.
+    pub fn readable(self) -> Result<Self, Error> {
+        let why = match self.meaning.expressions.keys().next() {
+            Some(expression) => format!("is of `{expression}`, which the shell cannot compute"),
+            None if self.meaning.coordinates.is_empty() || self.meaning.response.is_empty() => {
+                "does not say which coordinates and values it is of".into()
+            }
+            None => return Ok(self),
+        };
+        Err(invalid(format!(
+            "the fit {why}; use it where it was made, give its parameters as flags, or fit again"
+        )))
     }
 }

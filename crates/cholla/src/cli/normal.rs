@@ -1,18 +1,7 @@
 //! The standard normal distribution.
 
-use std::f64::consts::{SQRT_2, TAU};
-
-pub fn density(z: f64) -> f64 {
-    (-z * z / 2.0).exp() / TAU.sqrt()
-}
-
-/// The chance of a value below `z`.
-pub fn below(z: f64) -> f64 {
-    libm::erfc(-z / SQRT_2) / 2.0
-}
-
 /// The half width of the central interval that has this probability.
-pub fn half_width(level: f64) -> f64 {
+fn half_width(level: f64) -> f64 {
     optimizer::chi_squared::quantile(level).sqrt()
 }
 

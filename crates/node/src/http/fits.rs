@@ -326,7 +326,7 @@ fn outline(fit: &ledger::Fit) -> Fit {
 
 fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { transform, noise, replicate, effects, nugget_by, centre, data, mean, .. } =
+    let Optimize { transform, noise, replicate, effects, nugget_by, centre, data, mean, name, .. } =
         spec.unwrap_or_default();
     let effects = effects.filter(|it| *it != Effects::Automatic);
     // It says whether the best log-likelihood so far is a restricted one.
@@ -354,23 +354,36 @@ fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
                 converged,
                 warnings,
                 inference,
-            }) => with_meaning(Fit {
-                state: FitState::Done,
-                covariance,
-                parameters: Some(parameters),
-                loglik: (!withholds_loglik).then_some(loglik),
-                converged: Some(converged),
-                inference,
-                warnings,
-                ..open
-            }),
+                axes,
+            }) => with_meaning(
+                name.is_some(),
+                axes,
+                Fit {
+                    state: FitState::Done,
+                    covariance,
+                    parameters: Some(parameters),
+                    loglik: (!withholds_loglik).then_some(loglik),
+                    converged: Some(converged),
+                    inference,
+                    warnings,
+                    ..open
+                },
+            ),
             Err(error) => Fit { state: FitState::Failed, error: Some(error), ..open },
         },
     })
 }
 
-fn with_meaning(fit: Fit) -> Fit {
-    let declared = fit.data.as_ref().and_then(Meaning::declared_in).unwrap_or_default();
+/// A bare request is in the terms of its dataset, whose coordinates are the `axes`. Earlier clients declared nothing either,
+/// although they renamed and transformed columns. But they named their fits, and of such a fit no variable is known.
+fn with_meaning(is_named: bool, axes: Vec<String>, fit: Fit) -> Fit {
+    let geographic = axes.first().map(|axis| axis == "lon");
+    let declared = match fit.data.as_ref().and_then(Meaning::declared_in) {
+        Some(declared) => declared,
+        None if is_named || axes.is_empty() => Meaning::default(),
+        None => Meaning { coordinates: axes, response: vec!["value".into()], ..Meaning::default() },
+    };
+    let declared = Meaning { geographic: geographic.or(declared.geographic), ..declared };
     Fit { meaning: Some(declared.of(&fit)), ..fit }
 }
 

@@ -23,6 +23,7 @@ mod quotas;
 mod refusals;
 mod room;
 mod runs;
+mod scores;
 mod server;
 mod socket;
 mod tables;
@@ -72,6 +73,7 @@ fn router() -> Router<App> {
         .routes(routes!(fits::open_fit, fits::list_fits))
         .routes(routes!(fits::follow_fit, fits::delete_fit))
         .routes(routes!(fits::cancel_fit))
+        .routes(routes!(scores::score))
         .routes(routes!(transfers::check_transfer))
         .routes(routes!(evaluations::submit, evaluations::list_evaluations))
         .routes(routes!(evaluations::follow_evaluation))

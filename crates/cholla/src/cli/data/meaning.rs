@@ -1,10 +1,9 @@
 //! The shell's columns as a fit's [`Meaning`], and the reverse.
 
-use api::{Effects, Error, Meaning};
+use api::{Effects, Meaning};
 use covariance::Model;
 
 use super::{ColumnOptions, Data};
-use crate::cli::invalid;
 
 impl Data {
     /// That of this `model` on these rows.
@@ -40,17 +39,11 @@ impl ColumnOptions {
         }
     }
 
-    /// The columns of a fit that another client has made. The shell has no formulas, so it refuses a fit that needs one.
-    pub fn of(meaning: &Meaning) -> Result<Self, Error> {
-        if let Some(expression) = meaning.expressions.keys().next() {
-            return Err(invalid(format!(
-                "the fit is of `{expression}`, which the shell cannot compute; use it where it was made, or make that \
-                 a column and fit again"
-            )));
-        }
+    /// The columns of a fit that another client has made.
+    pub fn of(meaning: &Meaning) -> Self {
         let (names, is_geographic) = (meaning.coordinates.clone(), meaning.geographic == Some(true));
         let (lon_lat, coordinates) = if is_geographic { (names, Vec::new()) } else { (Vec::new(), names) };
-        Ok(Self {
+        Self {
             coordinates,
             lon_lat,
             value: (!meaning.response.is_empty()).then(|| meaning.response.join(",")),
@@ -61,6 +54,6 @@ impl ColumnOptions {
             nugget_by: meaning.nugget_by.clone(),
             nugget_levels: meaning.levels.clone(),
             ..Self::default()
-        })
+        }
     }
 }

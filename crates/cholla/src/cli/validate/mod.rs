@@ -1,7 +1,6 @@
 //! `cholla validate`: how well a model predicts measurements that it has not seen. Its parameters stay as given.
 
 mod folds;
-mod scores;
 mod sheet;
 
 use std::collections::BTreeMap;
@@ -9,14 +8,14 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use api::client::Client;
-use api::{Error, Estimates, Parameters};
+use api::{Error, Estimates, Parameters, Scores};
 use covariance::{Marginal, Model};
 use geometry::Columns;
 use itertools::Itertools;
+use optimizer::scores::{Held, Tally};
 use serde::Serialize;
 
 use self::folds::Folds;
-use self::scores::{Held, Scores};
 use super::data::{Data, Rows};
 use super::destination::{Destination, Format, csv_header};
 use super::given::{Given, GivenOptions};
@@ -150,7 +149,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let summary = summarize(&outcome, (&data, &coordinates, &model), folds.as_ref(), options.level)?;
     let mut written = Ok(());
     if let Some(out) = out {
-        written = out.write(|file| write_csv(file, (&data, &coordinates), &outcome, folds.as_ref()));
+        written = out.write(|file| {
+            write_csv(file, (&data, &coordinates), (&outcome, &summary.scores), folds.as_ref())
+        });
     }
     if let Some(sheet) = sheet {
         let ground =
@@ -256,6 +257,15 @@ fn anomalies(table: &Columns, model: &Model, coefficients: Option<&Estimates>) -
     anomalies
 }
 
+fn known_noise(data: &Data, row: usize) -> f64 {
+    data.marked.sites().noise().map_or(0.0, |all| all[row])
+}
+
+/// Nothing unless the `scores` have left out any such rows.
+fn is_set_aside(data: &Data, scores: &Scores, row: usize) -> Option<bool> {
+    scores.set_aside.map(|aside| known_noise(data, row) >= aside.least_noise)
+}
+
 fn summarize(
     &Outcome {
         ref rows,
@@ -275,7 +285,12 @@ fn summarize(
         .count();
     let (rows, by_site) = (&rows[..count], by_site.as_ref().map(|it| &it[..count]));
     data.pollutants().first().inspect(|name| output::note(format_args!("The scores are those of `{name}`")));
-    let scores = Scores::new(rows, level);
+    let score = |rows: &[Held]| {
+        let mut tally = Tally::new(level);
+        rows.iter().enumerate().for_each(|(row, &held)| tally.add(held, known_noise(data, row)));
+        tally.scores()
+    };
+    let scores = score(rows);
     if scores.sites == 0 {
         return Err(invalid("no row can be predicted from the others; use more rows, or fewer covariates"));
     }
@@ -286,16 +301,19 @@ fn summarize(
         mean: held.predicted.mean(),
         z: held.z(),
     };
-    let scored = rows.iter().enumerate().filter(|(_, held)| held.is_scored());
+    let scored = rows
+        .iter()
+        .enumerate()
+        .filter(|&(row, held)| held.is_predicted() && is_set_aside(data, &scores, row) != Some(true));
     Ok(Summary {
         covariance: api::covariance_of(model),
         transform: api::Transform::of(model),
         parameters: model.into(),
-        by_site: by_site.as_ref().map(|rows| Scores::new(rows, level)).filter(|scores| scores.sites > 0),
+        by_site: by_site.map(score).filter(|scores| scores.sites > 0),
         scheme: folds.map_or("leave_one_out", |folds| folds.scheme),
         folds: folds.map(|folds| folds.count),
-        unscored: rows.len() - scores.sites,
-        scores,
+        unscored: rows.len() - scores.sites - scores.set_aside.map_or(0, |it| it.rows),
+        scores: scores.clone(),
         mean_error_bound,
         variance_error_bound,
         warnings: warnings.clone(),
@@ -314,6 +332,9 @@ fn paragraph(mut title: String, scores: &Scores, all: usize) -> String {
     let (unscored, percent) = (all - scores.sites, 100.0 * scores.level);
     if unscored > 0 {
         title += &format!("; the others cannot predict {unscored} more");
+    }
+    if let Some(aside) = scores.set_aside {
+        title += &format!("; a huge known noise sets aside {} more", aside.rows);
     }
     let table = output::table([
         ["RMSE".into(), figure(scores.rmse)],
@@ -352,19 +373,21 @@ fn readable(Summary { scores, by_site, folds, unscored, flagged, outliers, .. }:
 fn write_csv(
     file: impl Write,
     (data, coordinates): (&Data, &[&[f64]]),
-    Outcome { rows, flagged, .. }: &Outcome,
+    (Outcome { rows, flagged, .. }, scores): (&Outcome, &Scores),
     folds: Option<&Folds>,
 ) -> io::Result<()> {
     let mut file = csv::Writer::from_writer(file);
     let results = ["row", "value", "mean", "variance", "z"].into_iter().chain(folds.map(|_| "fold"));
-    let results = results.chain(flagged.as_ref().map(|_| "flagged"));
+    let results =
+        results.chain(flagged.as_ref().map(|_| "flagged")).chain(scores.set_aside.map(|_| "set_aside"));
     let mut header = csv_header(&data.axis_names(), &Vec::from_iter(results), []);
     // The row comes before the coordinates.
     header[..=coordinates.len()].rotate_right(1);
     file.write_record(header)?;
     for (index, held) in rows.iter().enumerate() {
         let site = Vec::from_iter(coordinates.iter().map(|axis| axis[index]));
-        let (mean, z) = (held.is_scored().then(|| held.predicted.mean()), held.is_scored().then(|| held.z()));
+        let (mean, z) =
+            (held.is_predicted().then(|| held.predicted.mean()), held.is_predicted().then(|| held.z()));
         let fold = Vec::from_iter(folds.map(|folds| folds.of_row[index] + 1));
         file.serialize((
             data.rows.number(index),
@@ -375,6 +398,7 @@ fn write_csv(
             z,
             fold,
             Vec::from_iter(flagged.as_ref().map(|all| all[index] as usize)),
+            Vec::from_iter(is_set_aside(data, scores, index).map(u8::from)),
         ))?;
     }
     file.flush()

@@ -4,10 +4,10 @@ use std::io::{self, Write};
 
 use covariance::{Covariance, Model, Pattern};
 use geometry::{DataError, MarkedSites, Panel, halving_order};
+use optimizer::scores::Held;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::scores::Held;
 use crate::cli::normal;
 use crate::cli::picture::{self, Chart, Ground, Map};
 
@@ -24,7 +24,7 @@ const DECADES: f64 = 5.0;
 const FEWEST_PAIRS: f64 = 100.0;
 
 pub fn draw(file: impl Write, ground: &Ground, all: &[Held], variogram: &Chart) -> io::Result<()> {
-    let z = Vec::from_iter(all.iter().map(|held| if held.is_scored() { held.z() } else { 0.0 }));
+    let z = Vec::from_iter(all.iter().map(|held| if held.is_predicted() { held.z() } else { 0.0 }));
     let map =
         Map { ground, values: &z, colours: colorous::BROWN_GREEN, limits: Some((-FULL_COLOUR, FULL_COLOUR)) };
     picture::draw(
@@ -38,7 +38,7 @@ pub fn draw(file: impl Write, ground: &Ground, all: &[Held], variogram: &Chart) 
 }
 
 fn qq(all: &[Held]) -> Chart {
-    let mut z = Vec::from_iter(all.iter().filter(|held| held.is_scored()).map(|held| held.z()));
+    let mut z = Vec::from_iter(all.iter().filter(|held| held.is_predicted()).map(|held| held.z()));
     z.sort_unstable_by(f64::total_cmp);
     let is_shown =
         |&rank: &usize| rank.min(z.len() - 1 - rank) < QUANTILES || rank % (1 + z.len() / QUANTILES) == 0;
