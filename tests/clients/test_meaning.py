@@ -20,7 +20,14 @@ FIXED = {"smoothness": 0.5}
 def table():
     draw = np.random.default_rng(0)
     x, y = draw.random((2, 120))
-    columns = {"east": 5e4 * x, "north": 5e4 * y, "lon": 9 + 3 * x, "lat": 50 + 3 * y, "height": x * y, "day": np.arange(120) % 4}
+    columns = {
+        "east": 5e4 * x,
+        "north": 5e4 * y,
+        "lon": 9 + 3 * x,
+        "lat": 50 + 3 * y,
+        "height": x * y,
+        "day": np.arange(120) % 4,
+    }
     return pd.DataFrame(columns).assign(zinc=np.exp(2 + np.sin(9 * x) * np.cos(3 * y) + draw.normal(0, 0.1, 120)))
 
 
@@ -39,8 +46,8 @@ def in_r(cluster, table, tmp_path):
         table.to_csv(tmp_path / "data.csv", index=False)
         (tmp_path / "case.R").write_text(
             f'library(cholla, lib.loc = "{r_library()}"); d <- read.csv("data.csv"); held <- c(smoothness = 0.5)\n'
-            "refused <- function(words, call) stopifnot(grepl(words, tryCatch({call; ''}, cholla_invalid_input = conditionMessage), fixed = TRUE))\n"
-            + code
+            "said <- function(call) tryCatch({ call; '' }, cholla_invalid_input = conditionMessage)\n"
+            "refused <- function(words, call) stopifnot(grepl(words, said(call), fixed = TRUE))\n" + code
         )
         variables = [f"CHOLLA_SERVER={cluster.urls[0]}", f"CHOLLA_TOKEN={cluster.token}", f"CHOLLA_BIN={BINARY}"]
         done = subprocess.run(["env", *variables, "Rscript", "case.R"], cwd=tmp_path, capture_output=True, text=True)
@@ -52,11 +59,19 @@ def in_r(cluster, table, tmp_path):
 
 def test_python_refuses_a_fit_in_every_form_and_use_where_it_would_mean_something_else(table, connection):
     def model(value="zinc", **options):
-        return cholla.Model(table, value, **{"coordinates": ["east", "north"], "crs": "EPSG:25832"} | options, cluster=connection)
+        return cholla.Model(
+            table, value, **{"coordinates": ["east", "north"], "crs": "EPSG:25832"} | options, cluster=connection
+        )
 
     fit = model().fit(fixed=FIXED)
     named = fit.parameters._asdict()
-    forms = [fit.parameters, pickle.loads(pickle.dumps(fit.parameters)), named, pd.Series(named), np.array(fit.parameters)]
+    forms = [
+        fit.parameters,
+        pickle.loads(pickle.dumps(fit.parameters)),
+        named,
+        pd.Series(named),
+        np.array(fit.parameters),
+    ]
     for words, other in {
         "were projected, and these are in degrees": model(coordinates=["lon", "lat"], crs=None),
         "units of 1 m, and these are in units of 0.3": model(crs="EPSG:2263"),
@@ -73,16 +88,22 @@ def test_python_refuses_a_fit_in_every_form_and_use_where_it_would_mean_somethin
     logs = model("log(zinc) ~ 1")
     assert logs.fit(start=named, fixed=FIXED | {"range": named["range"]}).converged
     assert np.isfinite(logs.loglik({name: float(f"{value:.10g}") for name, value in named.items()}))
-    renamed = cholla.Model(table.rename(columns={"zinc": "value", "east": "x", "north": "y"})[["x", "y", "value"]], cluster=connection)
+    renamed = cholla.Model(
+        table.rename(columns={"zinc": "value", "east": "x", "north": "y"})[["x", "y", "value"]], cluster=connection
+    )
     assert renamed.loglik(fit.parameters) == pytest.approx(fit.loglik)
 
 
 def test_only_a_map_moves_to_the_fits_centre_and_only_if_none_was_given(table, connection, ask, tmp_path):
     def model(**options):
-        return cholla.Model(table[["lon", "lat", "zinc"]], "zinc", covariance="anisotropic", cluster=connection, **options)
+        return cholla.Model(
+            table[["lon", "lat", "zinc"]], "zinc", covariance="anisotropic", cluster=connection, **options
+        )
 
     fit = model(centre=(40, 60)).fit(fixed=FIXED)
-    assert model().validate(fit.parameters._asdict()).rows["mean"].to_numpy() == pytest.approx(fit.validate().rows["mean"].to_numpy())
+    assert model().validate(fit.parameters._asdict()).rows["mean"].to_numpy() == pytest.approx(
+        fit.validate().rows["mean"].to_numpy()
+    )
     for use in model().loglik, model(centre=(10, 51)).validate:
         with pytest.raises(cholla.InvalidInput, match="the fit has the centre 40,60"):
             use(fit.parameters)
@@ -124,7 +145,9 @@ def test_the_shell_uses_a_fit_of_r_if_it_can_read_the_same_variables(in_r, ask, 
         (saved := tmp_path / "fit.json").write_text(json.dumps(ask("fits", "follow", fit)))
         answers.append(ask("loglik", tmp_path / "data.csv", "--fit", saved))
     assert answers[0]["loglik"] == pytest.approx(float(fits[0][1]))
-    assert "`I(east/1000)`" in answers[1]["error"]["message"] and "`zinc - offset(lat)`" in answers[2]["error"]["message"]
+    assert (
+        "`I(east/1000)`" in answers[1]["error"]["message"] and "`zinc - offset(lat)`" in answers[2]["error"]["message"]
+    )
 
 
 def test_r_refuses_estimates_that_would_mean_something_else_and_tells_of_an_unconverged_fit(in_r):
@@ -135,12 +158,14 @@ def test_r_refuses_estimates_that_would_mean_something_else_and_tells_of_an_unco
       refused("in degrees", cholla(zinc ~ 1, d, ~ lon + lat, fixed = q["range"]))
       stopifnot(cholla(log(zinc) ~ 1, d, ~ east + north, fixed = c(held, q["range"]))$converged)
       turned <- cholla(zinc ~ 1, d, ~ lon + lat, covariance = "anisotropic", centre = c(40, 60), fixed = held)
-      refused("the fit has the centre 40,60", cholla_likelihood(zinc ~ 1, d, ~ lon + lat, covariance = "anisotropic")(turned$parameters))
+      loglik <- cholla_likelihood(zinc ~ 1, d, ~ lon + lat, covariance = "anisotropic")
+      refused("the fit has the centre 40,60", loglik(turned$parameters))
       stopifnot(all.equal(predict(turned, d, data = d)$mean, predict(turned, d)$mean))
 
       fit <- suppressWarnings(cholla(zinc ~ lon, d, ~ east + north, covariance = "nested", max_evaluations = 2))
       for (saved in list(fit, `[[<-`(fit, "meaning", NULL))) for (call in alist(
-        predict(saved, d), predict(saved, d, data = d), cholla_validate(saved), simulate(saved), cholla_predict_regions(saved, d, d$day),
+        predict(saved, d), predict(saved, d, data = d), cholla_validate(saved), simulate(saved),
+        cholla_predict_regions(saved, d, d$day),
         cholla_regions(transform(predict(saved, d, nsim = 5), town = 1), d$day)
       )) {
         shown <- character()
@@ -155,8 +180,9 @@ def test_a_prediction_of_r_keeps_its_scale_or_is_refused(in_r):
     in_r("""
       towns <- data.frame(east = d$east, town = d$day)
       steps <- alist(
-        transform(map, town = local), cbind(map, town = 1), cbind(town = 1, map), subset(map, TRUE, -north), merge(map, towns),
-        within(map, town <- 1), rbind(map[1:9, ], map[-(1:9), ]), transform(merge(map, towns), z = 1)[-1]
+        transform(map, town = local), cbind(map, town = 1), cbind(town = 1, map), subset(map, TRUE, -north),
+        merge(map, towns), within(map, town <- 1), rbind(map[1:9, ], map[-(1:9), ]),
+        transform(merge(map, towns), z = 1)[-1]
       )
       apply_to <- function(map, step, local = 1) cholla_regions(eval(step), rep(1, nrow(d)))$mean
       plain <- predict(cholla(zinc ~ 1, d, ~ east + north, fixed = held), d, nsim = 5)
@@ -180,20 +206,33 @@ def test_every_client_has_the_same_scores_without_the_rows_that_are_set_aside(ta
     listed = ",".join(f"{name}={value}" for name, value in point.items())
     for transform in None, "log":
         whole, sound = (
-            cholla.Model(rows, "zinc", coordinates=sites, noise="noise", transform=transform, cluster=connection).validate(point)
+            cholla.Model(
+                rows, "zinc", coordinates=sites, noise="noise", transform=transform, cluster=connection
+            ).validate(point)
             for rows in (table, table[5:])
         )
         scores = whole.scores(0.8)
         assert list(scores) == pytest.approx(list(sound.scores(0.8)), rel=1e-3)
         assert list(whole.rows["set_aside"]) == list(table.index < 5) and "set_aside" not in sound.rows
         assert pickle.loads(pickle.dumps(whole)).scores(0.8).equals(scores)
-        flags = ["--value=zinc", "--coordinates=east,north", "--noise=noise", "--level=0.8", *["--transform=log"] * bool(transform)]
+        flags = [
+            "--value=zinc",
+            "--coordinates=east,north",
+            "--noise=noise",
+            "--level=0.8",
+            *["--transform=log"] * bool(transform),
+        ]
         found = ask("validate", data, "--covariance=matern", "--with", listed, *flags, "--out", tmp_path / "rows.csv")
         assert [found[name] for name in scores.index] == pytest.approx(list(scores), rel=1e-6)
-        assert (found["set_aside"]["rows"], found["unscored"], pd.read_csv(tmp_path / "rows.csv")["set_aside"].sum()) == (5, 0, 5)
+        assert (
+            found["set_aside"]["rows"],
+            found["unscored"],
+            pd.read_csv(tmp_path / "rows.csv")["set_aside"].sum(),
+        ) == (5, 0, 5)
         options = f'transform = "log", fixed = c(shift = 0, {listed})' if transform else f"fixed = c({listed})"
         printed = in_r(f"""
-          found <- cholla_validate(cholla(zinc ~ 1, "noisy.csv", ~ east + north, noise = ~ noise, {options}), level = 0.8)
+          fit <- cholla(zinc ~ 1, "noisy.csv", ~ east + north, noise = ~ noise, {options})
+          found <- cholla_validate(fit, level = 0.8)
           cat(sprintf("%.17g", c(found$scores, sum(found$rows$set_aside))))
         """)
         assert list(map(float, printed.split())) == pytest.approx([*scores, 5], rel=1e-6)
@@ -205,11 +244,13 @@ def test_every_client_notes_the_terms_that_r_finds_too_smooth_to_test(table, clu
       stopifnot(identical(unname(is.na(summary(fit)$coefficients[, 4])), c(TRUE, TRUE, FALSE)))
       print(fit)
     """)
-    note = "The standard error may be too small for `intercept`, `height`, as the data span too few ranges for so smooth a term."
+    note = "The standard error may be too small for `intercept`, `height`, as the data span too few ranges"
     model = cholla.Model(table, "zinc ~ height + day", coordinates=["east", "north"], cluster=connection)
     fit = model.fit(fixed=FIXED)
     assert note in " ".join(printed.split()) and note in fit.summary()
-    assert note in shell("fits", "follow", fit.id, "--server", cluster.urls[0], env={"CHOLLA_TOKEN": cluster.token}).stdout
+    assert (
+        note in shell("fits", "follow", fit.id, "--server", cluster.urls[0], env={"CHOLLA_TOKEN": cluster.token}).stdout
+    )
     assert model.fit(fixed=fit.parameters._asdict()).notes == []
 
 
@@ -218,8 +259,16 @@ def test_the_cluster_completes_and_checks_the_record_of_a_fit_over_http(cluster,
     dataset = cluster.request("POST", "/v1/datasets", data.read_bytes())["id"]
 
     def fitted(**more):
-        optimize = {"covariance": "anisotropic", "transform": "log", "fixed": FIXED | {"shift": 0}, "centre": [10, 51], **more}
-        return ask("fits", "follow", cluster.request("POST", "/v1/fits", {"dataset": dataset, "optimize": optimize})["id"])
+        optimize = {
+            "covariance": "anisotropic",
+            "transform": "log",
+            "fixed": FIXED | {"shift": 0},
+            "centre": [10, 51],
+            **more,
+        }
+        return ask(
+            "fits", "follow", cluster.request("POST", "/v1/fits", {"dataset": dataset, "optimize": optimize})["id"]
+        )
 
     declared = {"geographic": True, "coordinates": ["lon", "lat"], "response": ["value"]}
     model = {"covariance": "anisotropic", "transform": "log"}
@@ -230,7 +279,9 @@ def test_the_cluster_completes_and_checks_the_record_of_a_fit_over_http(cluster,
     assert "logarithms" in refusal(cluster.request, "POST", "/v1/transfers", question | {"to": declared}).message
     (saved := tmp_path / "fit.json").write_text(json.dumps(bare := fitted()))
     assert bare["meaning"] == record
-    table[["east", "north", "zinc"]].set_axis(["x", "y", "value"], axis=1).to_csv(metres := tmp_path / "metres.csv", index=False)
+    table[["east", "north", "zinc"]].set_axis(["x", "y", "value"], axis=1).to_csv(
+        metres := tmp_path / "metres.csv", index=False
+    )
     assert "were in degrees" in ask("loglik", metres, "--fit", saved, "--coordinates=x,y")["error"]["message"]
     # As an earlier client asks.
     saved.write_text(json.dumps(fitted(name="log(zinc) ~ 1")))

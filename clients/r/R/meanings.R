@@ -1,38 +1,48 @@
-# What a fit's parameters mean. A fit holds the record of that, and the cluster checks it against any other model. A bare
-# vector cannot hold it, but no other number has all the digits of an estimate, so the session looks its record up by those.
+# What a fit's parameters mean. A fit holds the record of that, and the cluster checks it against any other model.
+# A bare vector cannot hold the record. But no other number has all the digits of an estimate, so the session looks
+# its record up by those.
 
 # The record of a model, as far as it is known before a fit.
 meaning_of <- function(model, covariance) {
-  parsed <- function(text) tryCatch(str2lang(text), error = function(...) as.name(text))
-  is_column <- colnames(model$sites) %in% all.vars(model$coords)
-  coordinates <- Map(function(name, is_plain) if (is_plain) as.name(name) else parsed(name), colnames(model$sites), is_column)
-  response <- if (is.null(model[["pair"]])) list(response_less_offsets(model$terms)) else lapply(model$pair$labels, as.name)
+  coordinates <- lapply(colnames(model$sites), as_variable, all.vars(model$coords))
+  response <- responses_of(model)
   marks <- lapply(model[["marks"]][names(model[["marks"]]) != "pollutant"], `[[`, 2)
-  text <- function(variable) as_utf8(deparse1(variable))
-  computed <- Filter(is.call, unname(c(coordinates, response, marks)))
-  computed <- computed[!duplicated(vapply(computed, text, ""))]
+  texts <- function(variables) vapply(variables, function(variable) as_utf8(deparse1(variable)), "")
+  computed <- unique(Filter(is.call, unname(c(coordinates, response, marks))))
   columns <- function(variable) I(as_utf8(setdiff(all.vars(variable), names(model[["constants"]]))))
-  has_system <- !model$geographic && !is.null(model[["crs"]]) && requireNamespace("sf", quietly = TRUE)
-  Filter(length, c(lapply(marks, text), list(
-    covariance = if (!identical(covariance, "matern")) covariance, transform = model[["transform"]], geographic = model$geographic,
-    coordinates = I(unname(vapply(coordinates, text, ""))), response = I(vapply(response, text, "")),
-    metres = if (has_system) projected_unit(model$crs) else model[["metres"]], system = if (has_system) as_crs(model$crs)$Name,
-    centre = if (!is.null(model[["centre"]])) I(as.double(model$centre)), dated = if (!is.null(marks[["time"]])) model[["dated"]],
+  Filter(length, c(as.list(texts(marks)), projection_of(model), list(
+    covariance = setdiff(covariance, "matern"), transform = model[["transform"]], geographic = model$geographic,
+    coordinates = I(texts(coordinates)), response = I(texts(response)), centre = I(as.double(model[["centre"]])),
+    dated = if (!is.null(marks[["time"]])) model[["dated"]],
     levels = I(as_utf8(as.character(model[["nugget_levels"]]))),
-    expressions = stats::setNames(lapply(computed, columns), vapply(computed, text, ""))
+    expressions = stats::setNames(lapply(computed, columns), texts(computed))
   )))
 }
 
 as_utf8 <- function(text) iconv(enc2utf8(text), "UTF-8", "UTF-8", sub = "byte")
 
-response_less_offsets <- function(terms) {
-  offsets <- as.list(attr(terms, "variables"))[attr(terms, "offset") + 1]
-  Reduce(function(rest, offset) call("-", rest, offset), offsets, terms[[2]])
+# One of the `columns`, or else an expression of them.
+as_variable <- function(text, columns) {
+  if (text %in% columns) as.name(text) else tryCatch(str2lang(text), error = function(...) as.name(text))
+}
+
+# The two pollutants, or the formula's response less any offsets.
+responses_of <- function(model) {
+  if (!is.null(model[["pair"]])) return(lapply(unname(model$pair$labels), as.name))
+  offsets <- as.list(attr(model$terms, "variables"))[attr(model$terms, "offset") + 1]
+  list(Reduce(function(rest, offset) call("-", rest, offset), offsets, model$terms[[2]]))
+}
+
+projection_of <- function(model) {
+  if (model$geographic) return(NULL)
+  if (is.null(model[["crs"]]) || !requireNamespace("sf", quietly = TRUE)) return(list(metres = model[["metres"]]))
+  list(metres = projected_unit(model$crs), system = as_crs(model$crs)$Name)
 }
 
 # That of a fit. One that an earlier version saved has none, but has all that it is made from.
 record_of <- function(fit) {
-  if (!is.null(fit[["meaning"]])) fit$meaning else c(meaning_of(fit$spatial, fit[["covariance"]]), converged = fit$converged)
+  if (!is.null(fit[["meaning"]])) return(fit$meaning)
+  c(meaning_of(fit$spatial, fit[["covariance"]]), converged = fit$converged)
 }
 
 # The cluster's record, with its lists kept as lists when they are sent back.
@@ -53,37 +63,39 @@ remember_estimates <- function(fit) {
   estimates <- fit$parameters[setdiff(names(fit$parameters), names(fit$fixed))]
   record <- record_of(fit)
   # One that ended at a bound may be a round number.
-  for (key in estimate_keys(estimates[signif(estimates, 10) != estimates])) assign(key, unique(c(list(record), records[[key]])), records)
+  for (key in estimate_keys(estimates[signif(estimates, 10) != estimates])) {
+    assign(key, unique(c(list(record), records[[key]])), records)
+  }
   fit
 }
 
-# Refuses parameters of these `names` if they would mean something else in the model `to`. Returns the warnings, which it also gives.
+# Refuses the parameters with these `names` if they would mean something else in the model `to`.
+# Returns the cluster's warnings, which it also gives.
 transfer <- function(cluster, record, names, to) {
   sorted <- function(fields) fields[order(names(fields))]
   if (isTRUE(all.equal(sorted(record), sorted(replace(to, "converged", TRUE)), tolerance = 0))) return(character())
-  warnings <- as.character(request(cluster, "POST", "/v1/transfers", list(from = record, to = to, parameters = I(names)))$warnings)
-  for (message in warnings) warning(warningCondition(message, class = "cholla_warning"))
-  warnings
+  answer <- request(cluster, "POST", "/v1/transfers", list(from = record, to = to, parameters = I(names)))
+  for (message in answer$warnings) warning(warningCondition(message, class = "cholla_warning"))
+  as.character(answer$warnings)
 }
 
 # The same for those among some `parameters` that are a fit's estimates.
 transfer_estimates <- function(cluster, parameters, model, covariance) {
-  known <- Filter(length, stats::setNames(mget(estimate_keys(parameters), records, ifnotfound = list(NULL)), names(parameters)))
-  if (!length(known)) return(invisible())
-  to <- meaning_of(model, covariance)
-  for (own in unique(known)) {
-    names <- names(known)[vapply(known, identical, NA, own)]
-    # The model may yet have to be given its centre.
-    if (model$geographic && is.null(to[["centre"]]) && any(c("ratio", "angle") %in% names)) to$centre <- I(as.double(centre_of(cluster, model)))
-    # Two fits can find the same digits, as those of `log(value)` and of a column of logarithms do. Either will do then.
-    refusals <- list()
-    for (record in own) {
-      outcome <- tryCatch(transfer(cluster, record, names, to), cholla_invalid_input = identity)
-      if (is.character(outcome)) break
-      refusals <- c(refusals, list(outcome))
-    }
-    if (length(refusals) == length(own)) stop(refusals[[1]])
+  known <- mget(estimate_keys(parameters), records, ifnotfound = list(NULL))
+  known <- Filter(length, stats::setNames(known, names(parameters)))
+  if (model$geographic && is.null(model[["centre"]]) && any(c("ratio", "angle") %in% names(known))) {
+    model$centre <- centre_of(cluster, model)
   }
+  for (own in unique(known)) {
+    transfer_any(cluster, own, names(known)[vapply(known, identical, NA, own)], meaning_of(model, covariance))
+  }
+}
+
+# Two fits can find the same digits, as those of `log(value)` and of a column of logarithms do. Either will do then.
+transfer_any <- function(cluster, candidates, names, to) {
+  tryCatch(transfer(cluster, candidates[[1]], names, to), cholla_invalid_input = function(refusal) {
+    if (length(candidates) > 1) transfer_any(cluster, candidates[-1], names, to) else stop(refusal)
+  })
 }
 
 centre_of <- function(cluster, model) {

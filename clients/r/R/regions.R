@@ -32,6 +32,6 @@ cholla_predict_regions <- function(fit, newdata, regions, weights = 1, limit = N
   )
   found <- krige_at_once(fit, model, lapply(columns, `[`, members$inside), options, cluster, progress)
   further <- found[setdiff(names(found), c("mean", "variance", "region"))]
-  table <- data.frame(mean = found$mean, standard_error = sqrt(found$variance), further, row.names = names(members$totals))
-  with_warnings(table, warnings_of(fit, cluster))
+  table <- data.frame(mean = found$mean, standard_error = sqrt(found$variance), further)
+  with_warnings(`row.names<-`(table, names(members$totals)), warnings_of(fit, cluster))
 }

@@ -1,7 +1,8 @@
 """`predict --fit` and `validate --fit` take a fit that has not converged, and say nothing of it.
 
-`cholla fit` warns once on standard error, and exits with 0. `SavedFit::read` looks only at the state, and drops `converged` and
-`warnings` (crates/cholla/src/cli/given.rs). So in the README's own pipeline, the map's `warnings` are empty.
+`cholla fit` warns once on standard error, and exits with 0. `SavedFit::read` looks only at the state, and drops
+`converged` and `warnings` (crates/cholla/src/cli/given.rs). So in the README's own pipeline, the map's `warnings` are
+empty.
 
 A right program repeats its warning, on the screen and in the JSON. In the control the fit converges, and needs none.
 """
@@ -31,4 +32,6 @@ with node() as folder:
     assert mapped(folder) == (True, 0, False), "the control"
     converged, status, is_told = mapped(folder, "--max-evaluations=2", "--covariance=nested")
     assert not converged
-verdict(not is_told, f"the unconverged fit exits with {status}, and its map {'says so' if is_told else 'has no warning'}")
+verdict(
+    not is_told, f"the unconverged fit exits with {status}, and its map {'says so' if is_told else 'has no warning'}"
+)

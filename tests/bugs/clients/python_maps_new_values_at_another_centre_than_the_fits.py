@@ -1,9 +1,10 @@
-"""Python's map of new values turns an anisotropic fit on the sphere, if the new rows have another centre than the fit's.
+"""Python's map of new values turns an anisotropic fit on the sphere, if the new rows have another centre.
 
-"A fit reports its centre and keeps it: folds, predictions and `--fit` on another file all use that one" (models.md). The manual's
-way in Python is `cholla.Model(new, ...).predict(fit.parameters, sites)` (maps.md). But `fit.parameters` carries its units and its
-levels, and not its centre, so the new model takes its own (`_resolve_centre` and `_parameters` in model.py). The angle is then
-measured from another east. Near a pole, a few silent sensors turn it by tens of degrees. Nothing warns.
+"A fit reports its centre and keeps it: folds, predictions and `--fit` on another file all use that one" (models.md).
+The manual's way in Python is `cholla.Model(new, ...).predict(fit.parameters, sites)` (maps.md). But `fit.parameters`
+carries its units and its levels, and not its centre, so the new model takes its own (`_resolve_centre` and
+`_parameters` in model.py). The angle is then measured from another east. Near a pole, a few silent sensors turn it by
+tens of degrees. Nothing warns.
 
 A right program maps at the fit's centre. In the control the new model is given that centre.
 """
@@ -33,7 +34,9 @@ later = later.sample(frac=0.9, random_state=1)
 with node():
     fit = cholla.Model(first, covariance="anisotropic").fit(fixed={"smoothness": 0.5})
     right = cholla.Model(later, covariance="anisotropic", centre=fit.model.centre).predict(fit.parameters, cells)
-    again = cholla.Model(later.sample(frac=1), covariance="anisotropic", centre=fit.model.centre).predict(fit.parameters, cells)
+    again = cholla.Model(later.sample(frac=1), covariance="anisotropic", centre=fit.model.centre).predict(
+        fit.parameters, cells
+    )
     assert np.abs(again.mean - right.mean).max() < 1e-4, "the control"
     model = cholla.Model(later, covariance="anisotropic")
     found = model.predict(fit.parameters, cells)

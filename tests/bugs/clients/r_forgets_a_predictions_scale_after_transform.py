@@ -1,8 +1,8 @@
 """After `transform()` or `cbind()`, R takes a prediction of `log(value)` for one of the values.
 
 The scale is an attribute, which those calls drop, and a missing one means "no transform" (`cholla_regions` in
-clients/r/R/validate.R). A region then gets the mean of logarithms, and a limit of 10 is held against that. logs.md has this as a
-caveat, but the known issues do not.
+clients/r/R/validate.R). A region then gets the mean of logarithms, and a limit of 10 is held against that. logs.md has
+this as a caveat, but the known issues do not.
 
 A right program refuses, as it does in the control, where the prediction is left as it is.
 """

@@ -1,8 +1,8 @@
 """`cholla fits follow ID --json` prints a fit that Python or R opened, and `predict --fit` applies it to other columns.
 
-Such a fit has no `data`, so the shell guesses the columns from the file (`SavedFit::read` in crates/cholla/src/cli/given.rs).
-A range in metres is then taken for km between `lon` and `lat`, and variances of logarithms for those of the values. data.md says
-that a fit for other kinds of sites is refused. Nothing warns.
+Such a fit has no `data`, so the shell guesses the columns from the file (`SavedFit::read` in
+crates/cholla/src/cli/given.rs). A range in metres is then taken for km between `lon` and `lat`, and variances of
+logarithms for those of the values. data.md says that a fit for other kinds of sites is refused. Nothing warns.
 
 A right program gives Python's map, or refuses. In the control the fit is of the columns that the shell would guess.
 """
@@ -37,6 +37,9 @@ with node() as folder:
     with_degrees(survey(200).assign(value=lambda it: 10 + it.value)).to_csv(folder / "data.csv", index=False)
     with_degrees(sites(50, 2)).to_csv(folder / "new.csv", index=False)
     assert error(folder, "value") < 1.01, "the control"
-    errors = {"metres": error(folder, "value", coordinates=["east", "north"]), "logarithms": error(folder, "log(value) ~ 1")}
+    errors = {
+        "metres": error(folder, "value", coordinates=["east", "north"]),
+        "logarithms": error(folder, "log(value) ~ 1"),
+    }
 seen = [f"a fit in {what} gives standard errors off by a factor of {it:.1f}" for what, it in errors.items()]
 verdict(max(errors.values()) > 1.01, "; ".join(seen))

@@ -1,8 +1,8 @@
 """`cholla fit NEW --start fit.json` takes the saved fit's centre, even if the new sites are a continent away.
 
 data.md lists what `--start` takes, and the centre is not among it. `follow_saved_fit` copies it with the columns
-(crates/cholla/src/cli/fit.rs). So a fit in China that starts from one in Germany measures east and north in Germany. It converges
-on another angle and another ratio. The output names the centre, but nothing warns.
+(crates/cholla/src/cli/fit.rs). So a fit in China that starts from one in Germany measures east and north in Germany. It
+converges on another angle and another ratio. The output names the centre, but nothing warns.
 
 A right program finds what it finds without a start. In the control the start is from the same region.
 """

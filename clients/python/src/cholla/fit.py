@@ -75,9 +75,9 @@ class Fit:
     @property
     def meaning(self) -> meanings.Meaning:
         """The cluster's record of what the parameters mean. They carry it, and another model checks it before it uses them."""
-        # A fit of an earlier release has no record, but its model has all that goes into one.
+        # Its model has the same numbers, in this user's terms. That also serves a fit of an earlier release, which has no record.
         known = {name: self._json[name] for name in ("centre", "converged") if name in self._json}
-        return dict(self.model._meaning | known | self._json.get("meaning", {}))
+        return dict(self._json.get("meaning", {}) | self.model._meaning | known)
 
     @property
     def notes(self) -> list[str]:

@@ -1,7 +1,7 @@
-"""What a fit's parameters mean. They carry the fit's record of that, and the cluster checks it against any other model.
+"""What a fit's parameters mean. They carry the fit's record of that, which the cluster checks against other models.
 
-`Parameters` hold the record. A plain number in a mapping or an array cannot, but no other number has all the digits of an
-estimate, so the session looks its record up by those.
+`Parameters` hold the record. A plain number in a mapping or an array cannot, but no other number has all the
+digits of an estimate, so the session looks its record up by those.
 """
 
 from collections.abc import Callable, Mapping
@@ -20,7 +20,7 @@ _of_estimates: dict[tuple[str, float], list[Meaning] | None] = {}
 
 @dataclass(frozen=True)
 class Transferred:
-    """What goes with a fit's parameters: the `centre` of its anisotropy, and `warnings` for whatever is made from them."""
+    """What goes with a fit's parameters: the `centre` of its anisotropy, and `warnings` for what is made from them."""
 
     centre: list[float] | None = None
     warnings: tuple[str, ...] = ()
@@ -30,7 +30,11 @@ def of_data(data: Data) -> Meaning:
     """The part of a record that only the client knows: what the user's columns are."""
     axes, marks, levels = data.axes, data.marks, [str(level) for level in data.marks.nugget_levels(data.frame)]
     columns, expression = [str(name) for name in data.terms.response], data.terms.response_expression
-    meaning: Meaning = {"geographic": axes.geographic, "coordinates": [str(name) for name in axes.names], **axes.projection}
+    meaning: Meaning = {
+        "geographic": axes.geographic,
+        "coordinates": [str(name) for name in axes.names],
+        **axes.projection,
+    }
     meaning |= {role: str(name) for role, name in marks.columns().items() if role != "pollutant"}
     if marks.time is not None:
         meaning["dated"] = data.frame[marks.time].dtype.kind == "M"
@@ -55,8 +59,10 @@ def remember_as_typed(values: Mapping[str, float]) -> None:
         _of_estimates.setdefault(pair, None)
 
 
-def transfer(values: Mapping[str, float], carried: Mapping[str, Meaning], to: Meaning, ask: Callable[[Any], Any]) -> Transferred:
-    """Refuses `values` that would mean something else in the model `to`. Those in `carried` have brought their own record."""
+def transfer(
+    values: Mapping[str, float], carried: Mapping[str, Meaning], to: Meaning, ask: Callable[[Any], Any]
+) -> Transferred:
+    """Refuses `values` that would mean something else in the model `to`. Those in `carried` have their own record."""
     groups: list[tuple[list[Meaning], list[str]]] = []
     for name, value in values.items():
         if records := [carried[name]] if name in carried else _of_estimates.get((name, value)):
@@ -69,7 +75,7 @@ def transfer(values: Mapping[str, float], carried: Mapping[str, Meaning], to: Me
 
 
 def _of_any(records: list[Meaning], names: list[str], to: Meaning, ask: Callable[[Any], Any]) -> Any:
-    """Two fits can find the same digits, as those of `log(value)` and of a column of logarithms do. Either will do then."""
+    """Fits of `log(value)` and of a column of logarithms find the same digits. The record of either will do."""
     if to in records or to | {"converged": True} in records:
         return {}
     refusals: list[ChollaError] = []
