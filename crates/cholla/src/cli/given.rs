@@ -90,8 +90,7 @@ impl GivenOptions {
         let SavedFit { model, columns, terms, mut mean, meaning } = SavedFit::read(path)?.readable()?;
         let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
-        let mut columns = self.columns.or(columns);
-        columns.centre = columns.centre.or(meaning.centre);
+        let columns = self.columns.or(columns).centred_as(&meaning);
         let data = Data::read(&self.data, &columns, &terms, &model)?;
         let warnings = meaning.transfer(model.names(), &data.meaning(&model))?.warnings;
         if !data.has_terms_like(&covariates) {

@@ -160,8 +160,7 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
             meaning: Default::default(),
         },
     };
-    let mut columns = options.columns.or(columns);
-    columns.centre = columns.centre.or(meaning.centre);
+    let columns = options.columns.or(columns).centred_as(&meaning);
     let read = |path| Data::read(path, &columns, &terms, &model);
     let data = options.data.as_deref().map(read).transpose()?;
     let marks = data.as_ref().map_or_else(|| columns.marks(), |data| data.marks.clone());

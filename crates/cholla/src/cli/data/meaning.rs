@@ -39,6 +39,11 @@ impl ColumnOptions {
         }
     }
 
+    /// With a fit's centre, unless they have their own or are projected.
+    pub fn centred_as(self, fit: &Meaning) -> Self {
+        Self { centre: self.centre.or(fit.centre.filter(|_| self.coordinates.is_empty())), ..self }
+    }
+
     /// The columns of a fit that another client has made.
     pub fn of(meaning: &Meaning) -> Self {
         let (names, is_geographic) = (meaning.coordinates.clone(), meaning.geographic == Some(true));

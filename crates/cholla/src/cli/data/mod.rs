@@ -88,7 +88,7 @@ pub struct ColumnOptions {
     /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
     #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub centre: Option<Centre>,
+    centre: Option<Centre>,
 
     // Lets a file with gaps be used as it is. Off, since a gap may be a sign of a misread file, and dropping it
     // changes the answer. Turn it on once the gaps are understood. Nothing was measured. See "The user's own
