@@ -220,6 +220,23 @@ pub struct Fit {
     pub error: Option<Error>,
 }
 
+impl Meaning {
+    /// The record of a finished fit: this declaration, completed by what the cluster knows.
+    pub fn of(self, fit: &Fit) -> Self {
+        Self {
+            covariance: fit.covariance.clone(),
+            transform: fit.transform,
+            centre: fit.centre,
+            noise: self.noise.or_else(|| fit.noise.clone()),
+            replicate: self.replicate.or_else(|| fit.replicate.clone()),
+            nugget_by: self.nugget_by.or_else(|| fit.nugget_by.clone().filter(|_| self.response.len() < 2)),
+            effects: self.effects.or_else(|| Effects::column(fit.effects.as_ref())),
+            converged: fit.converged,
+            ..self
+        }
+    }
+}
+
 /// The fits that the caller may see.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Fits {

@@ -7,7 +7,7 @@ use geometry::Centre;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Effects, Error, Fit, Opaque, Transform, invalid, model_named};
+use super::{Error, Opaque, Transform, invalid, model_named};
 
 const UNCONVERGED: &str = "the fit has not converged, so this rests on estimates that may be far off; fit again, starting from them";
 const MOST_COLUMNS: usize = 100;
@@ -107,21 +107,6 @@ impl Meaning {
     /// What a client has declared in a fit's `data`, if anything.
     pub fn declared_in(data: &Opaque) -> Option<Self> {
         data.read::<Declaration>().ok()?.meaning
-    }
-
-    /// The record of a finished fit: this declaration, completed by what the cluster knows.
-    pub fn of(self, fit: &Fit) -> Self {
-        Self {
-            covariance: fit.covariance.clone(),
-            transform: fit.transform,
-            centre: fit.centre,
-            noise: self.noise.or_else(|| fit.noise.clone()),
-            replicate: self.replicate.or_else(|| fit.replicate.clone()),
-            nugget_by: self.nugget_by.or_else(|| fit.nugget_by.clone().filter(|_| self.response.len() < 2)),
-            effects: self.effects.or_else(|| Effects::column(fit.effects.as_ref())),
-            converged: fit.converged,
-            ..self
-        }
     }
 
     /// Refuses any of this fit's `parameters` that would mean something else in the model `to`.

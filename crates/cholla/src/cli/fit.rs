@@ -89,7 +89,7 @@ impl Options {
         } else if !path.exists() {
             return Err(invalid(format!("`{}` is not NAME=NUMBER, nor a saved fit", path.display())));
         }
-        let SavedFit { model, columns, terms, mean, meaning } = SavedFit::read(&path)?.readable()?;
+        let SavedFit { model, columns, terms, mean, meaning, .. } = SavedFit::read(&path)?.readable()?;
         self.start.clear();
         self.columns = self.columns.or(columns);
         self.covariance.covariance = self.covariance.covariance.take().or(api::covariance_of(&model));

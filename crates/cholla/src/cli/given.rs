@@ -87,7 +87,7 @@ impl GivenOptions {
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let SavedFit { model, columns, terms, mut mean, meaning } = SavedFit::read(path)?.readable()?;
+        let SavedFit { model, columns, terms, mut mean, meaning, .. } = SavedFit::read(path)?.readable()?;
         let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
         let columns = self.columns.or(columns).centred_as(&meaning);
@@ -114,6 +114,8 @@ pub struct SavedFit {
     pub terms: Terms,
     pub mean: Option<Mean>,
     pub meaning: Meaning,
+    /// Why the shell cannot read a file as the client did that made the fit. A forecast does not mind.
+    pub obstacle: Option<String>,
 }
 
 impl SavedFit {
@@ -131,33 +133,35 @@ impl SavedFit {
         // A node of an earlier release shows no record, so that is completed here as a node would complete it.
         let declared =
             fit.meaning.clone().or_else(|| Meaning::declared_in(fit.data.as_ref()?)).unwrap_or_default();
-        let (columns, terms, meaning) = match fit.data.as_ref().map(api::Opaque::read) {
+        let (columns, terms, meaning, obstacle) = match fit.data.as_ref().map(api::Opaque::read) {
             Some(Ok(Reading { columns, terms, meaning, .. })) => {
                 let meaning = if meaning.response.is_empty() { columns.meaning(&model) } else { meaning };
-                (columns, terms, meaning.of(&fit))
+                (columns, terms, meaning.of(&fit), None)
             }
             _ => {
                 let (meaning, covariates) =
                     (declared.of(&fit), Mean::model(fit.inference.mean.as_ref()).covariates);
                 let mut columns = ColumnOptions::of(&meaning);
                 columns.effects = columns.effects.or_else(|| fit.effects.clone());
-                (columns, Terms { covariates, ..Terms::default() }, meaning)
+                let obstacle = obstacle(&meaning);
+                (columns, Terms { covariates, ..Terms::default() }, meaning, obstacle)
             }
         };
-        Ok(Self { model, columns, terms, mean: fit.inference.mean, meaning })
+        Ok(Self { model, columns, terms, mean: fit.inference.mean, meaning, obstacle })
     }
 
-    /// Refuses a fit that the shell cannot read a file for.
+    /// Refuses a fit that has such an obstacle.
     pub fn readable(self) -> Result<Self, Error> {
-        let why = match self.meaning.expressions.keys().next() {
-            Some(expression) => format!("is of `{expression}`, which the shell cannot compute"),
-            None if self.meaning.coordinates.is_empty() || self.meaning.response.is_empty() => {
-                "does not say which coordinates and values it is of".into()
-            }
-            None => return Ok(self),
-        };
+        let Some(why) = &self.obstacle else { return Ok(self) };
         Err(invalid(format!(
             "the fit {why}; use it where it was made, give its parameters as flags, or fit again"
         )))
     }
+}
+
+fn obstacle(meaning: &Meaning) -> Option<String> {
+    if meaning.coordinates.is_empty() || meaning.response.is_empty() {
+        return Some("does not say which coordinates and values it is of".into());
+    }
+    meaning.expressions.keys().next().map(|it| format!("is of `{it}`, which the shell cannot compute"))
 }

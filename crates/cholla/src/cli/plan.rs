@@ -150,7 +150,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
 
 /// The number of sites, the first attempt and the one that is likely to answer, and how hard that is.
 fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Error> {
-    let SavedFit { model, columns, terms, mean, meaning } = match &options.fit {
+    let SavedFit { model, columns, terms, mean, meaning, .. } = match &options.fit {
         Some(path) => SavedFit::read(path)?,
         None => SavedFit {
             model: options.parameters.or(covariance::simulate::Case::Medium.model())?,
@@ -158,6 +158,7 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
             terms: Terms::default(),
             mean: None,
             meaning: Default::default(),
+            obstacle: None,
         },
     };
     let columns = options.columns.or(columns).centred_as(&meaning);
