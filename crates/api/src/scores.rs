@@ -27,12 +27,12 @@ pub struct Scores {
     pub mean_squared_z: f64,
     /// The rows that a huge known noise sets aside, if there are any. They are not scored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub set_aside: Option<SetAside>,
+    pub set_aside: Option<RowsAside>,
 }
 
 /// The rows that are set aside.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct SetAside {
+pub struct RowsAside {
     /// How many there are.
     pub rows: usize,
     /// They are those with at least this much known noise.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::f64::consts::{PI, SQRT_2, TAU};
 
-use api::{Prediction, Scores, SetAside};
+use api::{Prediction, RowsAside, Scores};
 use covariance::{Marginal, Model, SHOW_SPREAD};
 
 use crate::chi_squared;
@@ -135,7 +135,7 @@ impl Tally {
             let gap = if FEW * (sound.rows as f64) < all as f64 { WIDER_GAP } else { GAP };
             let variance = sound.most_noise + sound.squares / sound.rows as f64;
             if sound.rows >= SHOW_SPREAD && variance > 0.0 && bin.least_noise > gap * variance {
-                set_aside = Some(SetAside { rows: all - sound.rows, least_noise: bin.least_noise });
+                set_aside = Some(RowsAside { rows: all - sound.rows, least_noise: bin.least_noise });
                 break;
             }
             sound = sound.joined(bin);
