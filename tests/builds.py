@@ -21,3 +21,15 @@ def without_the_newest_rules(binary: str, log: Path, folder: Path) -> str:
     assert b"AdoptFor" in program
     copy.write_bytes(program.replace(b"AdoptFor", b"Unheard_"))
     return str(copy)
+
+
+def without_the_count_of_copies(binary: str, log: Path, folder: Path) -> str:
+    """Another build, which like format 17 knows neither the queries about missing copies nor format 18's command."""
+    copy = Path(another_build(binary, log, folder))
+    program = copy.read_bytes()
+    # The compiler splits a name into words of eight or four bytes.
+    for start in b"FilesBei", b"Soug", b"KeepEver":
+        assert start in program
+        program = program.replace(start, start.swapcase())
+    copy.write_bytes(program)
+    return str(copy)

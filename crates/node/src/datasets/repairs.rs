@@ -39,7 +39,7 @@ impl Repairs {
             has_declared: watch::Sender::default(),
             has_caught_up: AtomicBool::default(),
             started: Instant::now(),
-            mark_as_new: (is_new || mark.exists()).then_some(mark),
+            mark_as_new: (is_new || mark.try_exists().unwrap_or(true)).then_some(mark),
         }
     }
 
