@@ -76,7 +76,8 @@ def test_a_spare_copy_is_handed_over_if_it_is_the_last(tmp_path):
         shutil.copy(paths[0], folder)
         for path in paths:
             path.write_bytes(CSV[:100])
-        refusal(cluster.request, "GET", "/v1/datasets/1/content")
+        (dataset,) = cluster.request("GET", "/v1/datasets")["datasets"]
+        refusal(cluster.request, "GET", f"/v1/datasets/{dataset['id']}/content")
         wait_until(lambda: metric(cluster, "cluster_sound_copies") == 0, "the damage to be known")
         leave(cluster, 3)
         assert cluster.restarted[-1].wait(60) == 0

@@ -65,7 +65,8 @@ class Client:
             status, answer = self.exchange(self.node, op, path, body, timeout, **about)
             if is_success(status):
                 return answer
-            if status is not None and answer.get("error", {}).get("retryable") is False:
+            # A recovery suspends an analyst's token until the operator confirms it. Any other 401 is a violation.
+            if status not in (None, 401) and answer.get("error", {}).get("retryable") is False:
                 return None
             self.hop()
             time.sleep(0.2)

@@ -212,6 +212,7 @@ class Upheavals:
             time.sleep(head_start)
             self.lab.start(chosen)
             self.follow_advice(chosen, kept)
+            self.confirm_tokens(chosen)
             time.sleep(3)
             self.lab.disks[lost[0]].wipe()
             for node in lost:
@@ -236,6 +237,19 @@ class Upheavals:
                 self.force_recovery(node, voters)
                 self.lab.start(node)
             time.sleep(0.5)
+
+    def confirm_tokens(self, node):
+        """The recovery must have suspended them all."""
+        deadline = time.monotonic() + HAND_OVER_SECONDS
+        while not (listed := self.lab.ask(node, "/v1/tokens")) and time.monotonic() < deadline:
+            time.sleep(0.5)
+        if not listed or listed["tokens"]:
+            return self.complain(node, f"after a recovery the tokens are {listed}")
+        for token in listed.get("suspended", []):
+            while self.lab.call(node, "POST", f"/v1/tokens/{token['id']}/confirm")[0] != 200:
+                if time.monotonic() > deadline:
+                    return self.complain(node, "a token cannot be confirmed")
+                time.sleep(0.5)
 
     def hung_disk(self):
         node = self.victims()[0]

@@ -317,6 +317,7 @@ crowd_on("GET /v1/fits/{id}/evaluations/{seq}", "/v1/fits/{id}/evaluations/1?wai
 # An operator is trusted, but its client may hang up too.
 crowd_on("GET /v1/tokens", as_operator=True)
 crowd_on("POST /v1/tokens", body={"name": "n" * 64}, as_operator=True)
+crowd_on("POST /v1/tokens/{id}/confirm", f"/v1/tokens/{2**64 - 1}/confirm", as_operator=True)
 crowd_on("DELETE /v1/tokens/{id}", f"/v1/tokens/{2**64 - 1}", as_operator=True)
 crowd_on("POST /v1/quotas", body={"name": "n" * 64, "storage": 2**64 - 1, "seconds": 2**64 - 1}, as_operator=True)
 crowd_on("DELETE /v1/quotas/{name}", as_operator=True)

@@ -50,7 +50,7 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
     for (index in utils::head(waiting, window - length(flying))) {
       if (isTRUE(attr(series, "learns")) && any(endsWith(paths[flying], "/0"))) break
       submitted <- request(cluster, "POST", series, requests[[index]])
-      points[[index]] <- submitted$parameters
+      points[[index]] <- submitted
       path <- sprintf("%s/%.0f", series, submitted$seq)
       # The seq of an evaluation that a restore has lost is given out again.
       if (path %in% paths) refuse("unavailable", WENT_BACK)
@@ -62,7 +62,8 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
     index <- flying[1]
     evaluation <- request(cluster, "GET", paste0(paths[index], "?wait=1"))
     # Another process may have been given that seq.
-    if (!identical(evaluation$parameters, points[[index]])) refuse("unavailable", WENT_BACK)
+    is_another <- any(evaluation$stamp != points[[index]]$stamp) || !identical(evaluation$parameters, points[[index]]$parameters)
+    if (is_another) refuse("unavailable", WENT_BACK)
     if (evaluation$state %in% c("saved", "failed")) {
       flying <- flying[-1]
       evaluations[[index]] <- evaluation

@@ -287,6 +287,11 @@ impl Client {
         self.get("/v1/tokens").await
     }
 
+    /// Puts a suspended token back in force.
+    pub async fn confirm_token(&mut self, id: &str) -> Result<api::Token, Error> {
+        self.post(&format!("/v1/tokens/{id}/confirm"), &()).await
+    }
+
     /// Revokes a token.
     pub async fn revoke_token(&mut self, id: &str) -> Result<api::Token, Error> {
         self.send(Request::new(Method::DELETE, &format!("/v1/tokens/{id}"), Bytes::new())).await

@@ -223,6 +223,9 @@ impl State {
 pub struct Evaluation {
     /// Its place in its fit, from 0.
     pub seq: u64,
+    /// Fixed at its submission. If the cluster loses an evaluation, as in a recovery, a later one gets its `seq` but not this.
+    #[serde(default)]
+    pub stamp: u64,
     /// Where it stands.
     pub state: State,
     /// Its covariance, unless that is `matern`.

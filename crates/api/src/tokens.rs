@@ -40,4 +40,7 @@ pub struct Token {
 pub struct Tokens {
     /// Without their secrets.
     pub tokens: Vec<Token>,
+    /// Those that a recovery or a restore has put out of force, until an operator confirms or revokes them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub suspended: Vec<Token>,
 }

@@ -145,7 +145,7 @@ pub enum Error {
         most_bytes: u64,
     },
     /// The token behind the call is not in force.
-    #[error("the token is unknown or revoked; ask an operator for one")]
+    #[error("the token is unknown or revoked, or was suspended by a recovery; ask an operator")]
     Revoked,
     /// As [`Self::Unavailable`], until an operator acts: this survivor refuses a forced recovery.
     #[error(

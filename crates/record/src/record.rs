@@ -196,6 +196,9 @@ pub struct Token {
     pub issued: Stamp,
     /// A revoked token stays listed, and opens nothing.
     pub revoked: bool,
+    /// It is `revoked` only because the history went back, and so may have lost its revocation. An operator can undo that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub suspended: bool,
 }
 
 /// The columns of a dataset in which its upload found codes for gaps, each with the refusal for a request that uses it.

@@ -107,8 +107,15 @@ def deserved_error(history):
             expected = "invalid_input" if parameters and workload.is_invalid(parameters) else "unavailable"
             allowed = [expected, "unavailable"] + ["not_found", "conflict"] * history.may_be_deleted(exchange)
             allowed += ["over_quota"] * (exchange["op"] == "open_rationed")  # Judged by `keeps_quota`.
+            allowed += ["unauthorized"] * _may_be_suspended(history, exchange)
             if not _is_explicit(error) or error["code"] not in allowed:
                 yield f"{history.cite(exchange)} got {exchange['status']} {exchange['answer']}"
+
+
+def _may_be_suspended(history, exchange):
+    """Only the rationed analyst has an issued token, which is confirmed before the fault of a recovery ends."""
+    recoveries = (fault for fault in history.faults if fault.note.startswith("recover on"))
+    return exchange["client"] == "rationed" and any(it.start < exchange["done"] and exchange["sent"] < it.end for it in recoveries)
 
 
 def _is_explicit(error):

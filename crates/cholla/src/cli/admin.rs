@@ -9,6 +9,10 @@ use super::fit;
 use super::output::{Failure, Output, count, titled};
 use super::session::Server;
 
+/// What an operator is told of suspended tokens.
+pub const HOW_TO_CONFIRM: &str = "Revoke again any that had been revoked, and put the others back in force with \
+    `cholla token confirm ID` or `--all`.";
+
 #[derive(clap::Args)]
 pub struct FitsOptions {
     #[command(subcommand)]
@@ -66,8 +70,17 @@ enum TokenAction {
         #[arg(long)]
         inherit: bool,
     },
-    /// List the tokens in force
+    /// List the tokens in force, and those that are suspended
     List,
+    /// Put tokens back in force that a recovery or a restore has suspended
+    Confirm {
+        /// As `cholla token list` shows them
+        #[arg(required_unless_present = "all")]
+        ids: Vec<String>,
+        /// Every suspended token; first revoke again any that was revoked before
+        #[arg(long, conflicts_with = "ids")]
+        all: bool,
+    },
     /// Withdraw a token
     Revoke {
         /// As `cholla token list` shows it
@@ -146,18 +159,43 @@ pub async fn token(options: TokenOptions, output: Output) -> Result<(), Failure>
             output.secret(&token, |token| token.token.clone().unwrap_or_default())?;
         }
         TokenAction::List => output.result(&client.tokens().await?, |list| {
-            let rows = list.tokens.iter().map(|token| {
-                let role = if token.operator { "operator" } else { "analyst" };
-                [token.id.clone(), token.name.clone(), role.into()]
-            });
-            titled(["TOKEN", "NAME", "ROLE"], rows)
+            let in_force = token_table(&list.tokens);
+            match &list.suspended[..] {
+                [] => in_force,
+                suspended => {
+                    format!("{in_force}\n\nSuspended. {HOW_TO_CONFIRM}\n\n{}", token_table(suspended))
+                }
+            }
         })?,
+        TokenAction::Confirm { mut ids, all } => {
+            if all {
+                ids.extend(client.tokens().await?.suspended.into_iter().map(|token| token.id));
+            }
+            let mut tokens = Vec::new();
+            for id in ids {
+                tokens.push(client.confirm_token(&id).await?);
+            }
+            output.result(&json!({ "tokens": tokens }), |_| match &tokens[..] {
+                [] => "No token is suspended".into(),
+                tokens => {
+                    tokens.iter().map(|it| format!("Confirmed token {} of {}", it.id, it.name)).join("\n")
+                }
+            })?;
+        }
         TokenAction::Revoke { id } => {
             let token = client.revoke_token(&id).await?;
             output.result(&token, |token| format!("Revoked token {id} of {}", token.name))?;
         }
     }
     Ok(())
+}
+
+fn token_table(tokens: &[api::Token]) -> String {
+    let rows = tokens.iter().map(|token| {
+        let role = if token.operator { "operator" } else { "analyst" };
+        [token.id.clone(), token.name.clone(), role.into()]
+    });
+    titled(["TOKEN", "NAME", "ROLE"], rows)
 }
 
 pub async fn leave(options: LeaveOptions, output: Output) -> Result<(), Failure> {

@@ -125,9 +125,11 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
         }
         _ => return Err(invalid("give --data or --dir").into()),
     };
-    note(
-        "every token is revoked; `cholla token issue NAME --inherit` gives each analyst a new one for the same work",
-    );
+    note(format_args!(
+        "every issued token is suspended, and `cholla token list` shows them. {} Or give each analyst a new one for \
+         the same work, with `cholla token issue NAME --inherit`.",
+        super::admin::HOW_TO_CONFIRM
+    ));
     report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 

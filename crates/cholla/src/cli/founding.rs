@@ -230,13 +230,21 @@ pub fn recover(RecoverOptions { data, voters, .. }: &RecoverOptions, output: Out
         }
         false => "",
     };
-    let message = format!(
+    let mut message = format!(
         "Recovered {}, up to log entry {}{source}. Start every node, with this one among its seeds. Work goes on once all of \
          {} are up.",
         count(kept.saved, "saved evaluation"),
         kept.index,
         voters.iter().join(", ")
     );
+    if kept.suspended_tokens > 0 {
+        message += &format!(
+            "\nSuspended {}, since this log may lack a revocation. Once the cluster works, run `cholla token list` with \
+             the token that the nodes are started with. {}",
+            count(kept.suspended_tokens as u64, "issued token"),
+            super::admin::HOW_TO_CONFIRM
+        );
+    }
     report(output, message)
 }
 

@@ -13,5 +13,6 @@ pub mod origin;
 pub mod pulse;
 pub mod receipt;
 pub mod reserve;
+pub mod revocations;
 pub mod seals;
 pub mod store;

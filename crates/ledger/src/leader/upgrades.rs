@@ -6,6 +6,7 @@
 //! Once all members run the leader's build, its format's rules come into force. A release that does not know them could
 //! neither follow the log nor read its assignments, so it is no member: it gets no work, no vote and no copies.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -38,6 +39,25 @@ impl Office {
         let are_in_force = self.voter.record.state().has_format_22();
         if !are_in_force && self.is_upgrade_over() {
             self.propose(Command::AdoptFormat22).await;
+        }
+    }
+
+    /// Whether the voters can read this format's commands, even if its rules are not in force yet. It is false if one says
+    /// that it cannot, and `None` if too few answer to make a quorum without the others.
+    pub(super) async fn voters_know_this_format(&self) -> Option<bool> {
+        if self.voter.record.state().has_format_22() {
+            return Some(true);
+        }
+        let (context, voters) = (&*self.context, Vec::from_iter(self.voter.record.membership().voter_ids()));
+        let ask = async |&voter: &SocketAddr| match voter == context.address {
+            true => Some(true),
+            false => context.can_read(voter, &Command::AdoptFormat22, context.config.tick()).await.ok(),
+        };
+        let answers = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
+        if answers.contains(&false) {
+            Some(false)
+        } else {
+            (answers.len() > voters.len() / 2).then_some(true)
         }
     }
 

@@ -198,13 +198,14 @@ pub async fn trace(
 /// An evaluation whose record cannot be read is listed with that error, so that it hides no other.
 fn listed(evaluation: &ledger::Evaluation) -> Evaluation {
     let state = if evaluation.state.is_final() { api::State::Failed } else { api::State::Queued };
-    let unreadable = |error| Evaluation { state, error: Some(error), ..outline(evaluation.seq) };
+    let unreadable = |error| Evaluation { state, error: Some(error), ..outline(evaluation) };
     Evaluation { prediction: None, ..show(evaluation).unwrap_or_else(unreadable) }
 }
 
-fn outline(seq: u64) -> Evaluation {
+fn outline(evaluation: &ledger::Evaluation) -> Evaluation {
     Evaluation {
-        seq,
+        seq: evaluation.seq,
+        stamp: evaluation.submitted,
         state: api::State::Queued,
         covariance: None,
         transform: None,
@@ -231,7 +232,7 @@ fn outline(seq: u64) -> Evaluation {
 fn show(evaluation: &ledger::Evaluation) -> Result<Evaluation, Error> {
     let NewEvaluation { covariance, transform, parameters, mean, .. } =
         records::decode::<Asked>(&evaluation.request)?.request;
-    let queued = Evaluation { covariance, transform, parameters, mean, ..outline(evaluation.seq) };
+    let queued = Evaluation { covariance, transform, parameters, mean, ..outline(evaluation) };
     Ok(match &evaluation.state {
         EvaluationState::Queued => queued,
         EvaluationState::Running => Evaluation { state: api::State::Running, ..queued },

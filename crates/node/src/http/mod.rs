@@ -81,6 +81,7 @@ fn router() -> Router<App> {
         .routes(routes!(evaluations::trace))
         .routes(routes!(tokens::issue_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(tokens::confirm_token))
         .routes(routes!(quotas::list_quotas, quotas::set_quotas))
         .routes(routes!(quotas::reset_quotas))
         .routes(routes!(cluster::ready))

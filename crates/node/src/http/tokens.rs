@@ -58,11 +58,30 @@ pub fn check_name(name: &str) -> Result<(), Error> {
     Err(invalid(format!("name must be 1 to {LONGEST_NAME} bytes of printable text")))
 }
 
-/// List the tokens in force.
+/// List the tokens in force, and those that are suspended.
 #[utoipa::path(get, path = "/v1/tokens", tag = "tokens", responses((status = OK, body = Tokens)))]
 pub async fn list_tokens(app: App, Bearer(caller): Bearer) -> Reply<Tokens> {
-    let tokens = app.ledger.tokens(&caller).await?;
-    Ok(Json(Tokens { tokens: tokens.into_iter().filter(|token| !token.revoked).map(show).collect() }))
+    let listed = app.ledger.tokens(&caller).await?.into_iter().filter(|it| !it.revoked || it.suspended);
+    let (suspended, tokens): (Vec<_>, Vec<_>) = listed.partition(|token| token.suspended);
+    let [tokens, suspended] = [tokens, suspended].map(|some| some.into_iter().map(show).collect());
+    Ok(Json(Tokens { tokens, suspended }))
+}
+
+/// Put a token back in force that a recovery or a restore has suspended.
+#[utoipa::path(post, path = "/v1/tokens/{id}/confirm", tag = "tokens", params(("id" = String, Path)),
+    responses((status = OK, body = Token)))]
+pub async fn confirm_token(
+    app: App,
+    Bearer(caller): Bearer,
+    Key(key): Key,
+    Path(id): Path<u64>,
+) -> Reply<Token> {
+    require_operator(&caller)?;
+    let token = app.ledger.confirm_suspended(&caller, key, id).await?;
+    if token.revoked {
+        return Err(Error::new(Code::Conflict, format!("token {id} was revoked; issue a new one")));
+    }
+    Ok(Json(show(token)))
 }
 
 /// Revoke a token, on every node at once. Its work goes on.

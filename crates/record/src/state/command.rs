@@ -129,6 +129,8 @@ pub enum Command {
     NoteTimeOfDay(Stamp),
     /// As [`AdoptFormat20`](Self::AdoptFormat20), which it implies, for format 22. Format 21 had no new rules.
     AdoptFormat22,
+    /// From each new leader: ids go on from this reading of a clock, in case the log has lost some that were given out.
+    SkipIds(u64),
 }
 
 impl Command {
@@ -225,6 +227,8 @@ pub enum Order {
     NoteRefusal(Refusal),
     /// Takes a node off the list of those that are lost.
     ForgetNode(MemberId),
+    /// Puts a [suspended](Token::suspended) token back in force. Any other stays as it is.
+    ConfirmToken(u64),
 }
 
 /// Makes an order take effect once.

@@ -251,6 +251,7 @@ impl State {
             Command::AdoptFormat19 => self.adopt_format_19(),
             Command::AdoptFormat20 => self.adopt_format_20(),
             Command::AdoptFormat22 => self.adopt_format_22(),
+            Command::SkipIds(clock) => self.skip_ids(clock),
             Command::NoteTimeOfDay(time) => self.clock_offset = Some(time as i64 - self.now as i64),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
         }
@@ -294,6 +295,7 @@ impl State {
                 Ok(self.tokens.issue(hash, grantee, self.now))
             }
             Order::RevokeToken(id) => self.tokens.revoke(caller, id),
+            Order::ConfirmToken(id) => self.tokens.confirm(caller, id),
             Order::RecordDataset(upload) => self.record_upload(caller, upload),
             Order::OpenUpload(new) => self.open_upload(caller, new),
             Order::RecordPart(file, part) => self.record_part(caller, file, part),
@@ -324,6 +326,11 @@ impl State {
         self.tokens.authenticate(hash).map(drop).ok_or(Error::Revoked)
     }
 
+    /// Whether a token exists, and is not yet revoked for good.
+    pub fn can_revoke(&self, token: u64) -> bool {
+        self.tokens.get(token).is_ok_and(|it| !it.revoked || it.suspended)
+    }
+
     /// Notes a committed change of voters.
     pub fn set_voters(&mut self, voters: BTreeSet<SocketAddr>) {
         self.replicated |= voters.len() > 1;
@@ -348,12 +355,17 @@ impl State {
     }
 
     /// For a restored backup. Its members may still be at work in their own cluster, so the new one must not call them.
-    /// Every token is revoked: one may have been since the backup, and a client that holds one means the original.
     pub fn part_from_original(&mut self, voters: &[SocketAddr]) {
         self.restart_with(voters);
-        self.tokens.revoke_all();
         self.missing.clear();
         self.lost.clear();
+    }
+
+    /// For a record that is known to have lost its latest changes, as in a restore or a recovery. Those may have given out
+    /// ids and revoked tokens. So ids skip to the `clock`, and every token is suspended. Returns how many are.
+    pub fn go_back(&mut self, clock: u64) -> usize {
+        self.skip_ids(clock);
+        self.tokens.suspend_all()
     }
 
     /// The time of day that a `stamp` now stands for.

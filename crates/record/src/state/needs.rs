@@ -45,8 +45,10 @@ impl State {
             }
             RecordDataset(_) | RecordPart(..) | FinishUpload(..) => return Need::Outcome,
             IssueToken { .. } | SetQuotas { .. } | NoteDismissal(_) | NoteRefusal(_) | ForgetNode(_) => false,
-            RevokeToken(id) => {
-                caller.role == Role::Operator && self.tokens.get(id).is_ok_and(|it| !it.revoked)
+            RevokeToken(id) => caller.role == Role::Operator && self.can_revoke(id),
+            // Its analyst may have to delete something.
+            ConfirmToken(id) => {
+                caller.role == Role::Operator && self.tokens.get(id).is_ok_and(|it| it.suspended)
             }
             DeleteDataset(id) => self.check_dataset(caller, id).is_ok() && self.fit_at_work_on(id).is_none(),
             DeleteFit(fit) => self.check_fit(caller, fit).is_ok() && !self.is_at_work(fit),

@@ -1,7 +1,7 @@
 //! Ids that never repeat, even after the record has gone back in time.
 //!
-//! Datasets, fits and tokens are numbered from 1, and uploads by the log's index. A restore or a recovery forgets the
-//! latest, whose ids clients may still hold. So it skips ahead, beyond any id that the lost history can have reached.
+//! Datasets, fits and tokens are counted, and uploads are numbered by the log's index. A history that goes back forgets the
+//! latest ids, which clients may still hold. So the counts skip ahead to a clock that runs faster than any of them.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,23 +36,24 @@ impl Numbering {
 
     /// For a list of this length.
     pub fn skip(&mut self, length: usize, to: u64) {
-        self.skips.push((length as u64, beyond(self.id(length), to)));
+        let id = beyond(self.id(length), to);
+        self.skips.pop_if(|unused| unused.0 == length as u64);
+        self.skips.push((length as u64, id));
     }
 }
 
 /// A clock that is behind the ids still decides how far to skip, so that no two skips are alike.
 fn beyond(next: u64, to: u64) -> u64 {
-    if to > next { to } else { next + (1 << 32) + to % (1 << 40) }
+    if to > next { to } else { next + to % (1 << 32) }
 }
 
 impl State {
-    /// Goes on numbering from the time in microseconds. No cluster gives out ids as fast as that clock runs, so two
-    /// restores of one backup do not meet either.
-    pub fn skip_ids(&mut self, microseconds: u64) {
-        self.last_fit = beyond(self.last_fit + 1, microseconds) - 1;
-        self.number_datasets_after(beyond(self.last_dataset() + 1, microseconds) - 1);
-        self.tokens.skip_ids(microseconds);
-        self.uploads_skipped = beyond(self.next_upload(), microseconds) - self.index;
+    /// Goes on numbering from this reading of the `clock`, which is beyond any id that a lost history can have reached.
+    pub(super) fn skip_ids(&mut self, clock: u64) {
+        self.last_fit = beyond(self.last_fit + 1, clock) - 1;
+        self.number_datasets_after(beyond(self.last_dataset() + 1, clock) - 1);
+        self.tokens.skip_ids(clock);
+        self.uploads_skipped = beyond(self.next_upload(), clock) - self.index;
     }
 }
 
@@ -67,7 +68,8 @@ mod tests {
         numbering.skip(2, 200);
         numbering.skip(4, 50);
         let ids = Vec::from_iter((0..5).map(|position| numbering.id(position)));
-        assert_eq!(ids, [1, 2, 200, 201, 252 + (1 << 32)]);
+        assert_eq!(ids, [1, 2, 200, 201, 252]);
+        assert_eq!(numbering.skips.len(), 2);
         assert!((0..5).all(|position| numbering.position(ids[position]) == Some(position)));
         assert!([0, 3, 99, 100, 101, 202].iter().all(|&id| numbering.position(id).is_none()));
     }

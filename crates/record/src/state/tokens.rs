@@ -22,7 +22,7 @@ impl Tokens {
     pub fn issue(&mut self, hash: Digest, to: Caller, now: Stamp) -> Subject {
         let id = *self.by_hash.entry(hash).or_insert_with(|| {
             let id = self.ids.id(self.all.len());
-            self.all.push(Token { id, hash, caller: to, issued: now, revoked: false });
+            self.all.push(Token { id, hash, caller: to, issued: now, revoked: false, suspended: false });
             id
         });
         Subject::Token(id)
@@ -39,14 +39,31 @@ impl Tokens {
     }
 
     pub fn revoke(&mut self, by: &Caller, id: u64) -> Result<Subject, Error> {
-        require_operator(by)?;
-        let token = self.ids.position(id).and_then(|position| self.all.get_mut(position));
-        token.ok_or(Error::NotFound(Kind::Token))?.revoked = true;
+        let token = self.change(by, id)?;
+        (token.revoked, token.suspended) = (true, false);
         Ok(Subject::Token(id))
     }
 
-    pub fn revoke_all(&mut self) {
-        self.all.iter_mut().for_each(|token| token.revoked = true);
+    pub fn confirm(&mut self, by: &Caller, id: u64) -> Result<Subject, Error> {
+        let token = self.change(by, id)?;
+        if token.suspended {
+            (token.revoked, token.suspended) = (false, false);
+        }
+        Ok(Subject::Token(id))
+    }
+
+    /// Suspends all that are in force. Returns how many are now suspended.
+    pub fn suspend_all(&mut self) -> usize {
+        for token in self.all.iter_mut().filter(|token| !token.revoked) {
+            (token.revoked, token.suspended) = (true, true);
+        }
+        self.all.iter().filter(|token| token.suspended).count()
+    }
+
+    fn change(&mut self, by: &Caller, id: u64) -> Result<&mut Token, Error> {
+        require_operator(by)?;
+        let token = self.ids.position(id).and_then(|position| self.all.get_mut(position));
+        token.ok_or(Error::NotFound(Kind::Token))
     }
 
     pub fn get(&self, id: u64) -> Result<&Token, Error> {
