@@ -72,6 +72,7 @@ cholla_local <- function(nodes = 1, threads = NULL, memory = NULL) {
   access <- stop_if_failed(from_json(line))
   cluster <- cholla_connect(access$urls, access$token)
   cluster$process <- process
+  cluster$pid <- process$get_pid()
   on.exit()
   cluster
 }
@@ -95,8 +96,8 @@ print.cholla_cluster <- function(x, ...) {
 
 has_stopped <- function(cluster) {
   if (isTRUE(cluster$closed)) return(TRUE)
-  # A forked worker cannot wait for its parent's child, so it only asks whether the process exists.
-  !is.null(cluster$process) && !tools::pskill(cluster$process$get_pid(), 0)
+  # A worker, or a copy from a file, cannot wait for the process, so this only asks whether it exists.
+  !is.null(cluster$pid) && !tools::pskill(cluster$pid, 0)
 }
 
 default_cluster <- function() {

@@ -12,8 +12,9 @@ as_points <- function(parameters, covariance) {
   names <- covariance$names
   points <- if (is.null(dim(parameters))) t(unlist(parameters)) else as.matrix(parameters)
   if (identical(setdiff(names, colnames(points)), "shift")) points <- cbind(points, shift = 0)
-  if (ncol(points) != length(names) || !all(is.finite(points))) {
-    invalid("give ", length(names), " finite numbers: ", toString(names))
+  # A line search may overflow to Inf or NaN, which are merely outside the domain. NA comes from a mistake.
+  if (ncol(points) != length(names) || !is.numeric(points) || any(is.na(points) & !is.nan(points))) {
+    invalid("give ", length(names), " numbers: ", toString(names))
   }
   if (setequal(colnames(points), names)) return(points[, names, drop = FALSE])
   if (any(colnames(points) %in% names & colnames(points) != names)) {
@@ -28,7 +29,7 @@ in_domain <- function(points, covariance) {
     clears <- function(limit, beyond) {
       if (is.null(limit)) TRUE else beyond(values, limit$value) | (limit$included & values == limit$value)
     }
-    clears(parameter$lower, `>`) & clears(parameter$upper, `<`)
+    is.finite(values) & clears(parameter$lower, `>`) & clears(parameter$upper, `<`)
   }
   Reduce(`&`, lapply(covariance$parameters, within))
 }

@@ -25,7 +25,7 @@
 #' @param test A hypothesis to test by the likelihood ratio, as in `c(smoothness = 0.5)`. The fit's `test` is then an
 #'   `htest`.
 #' @param max_evaluations Give up after this many.
-#' @param precision Both keep the log-likelihood to 1e-8, but `"double"` suits finite differences better.
+#' @param precision Both keep the log-likelihood to 1e-8. `"double"` is far slower, and serves as a reference.
 #' @param method What to try first, `"cholesky"` or `"multiscale"`; by default the latter for a large dataset. Both keep
 #'   the log-likelihood to 1e-8. `precision = "double"` always uses the whole Cholesky factor. Prediction takes the default.
 #' @param product How the multiscale method's check multiplies by the covariance matrix, `"far_field"` or

@@ -3,12 +3,14 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' The log-likelihood as a function
 #'
 #' For an optimizer or a sampler of your own. The mean's coefficients are profiled out.
+#' Default finite differences work, since the cluster brings the answers at very near points into line.
+#' Search on the logarithms of the parameters. The function also works in forked and socket workers.
 #'
 #' @inheritParams cholla
 #' @return A function of the parameters, by name or in order (`c(variance, range, smoothness, nugget)` for the Matern
 #'   covariance), or of a matrix or data
 #'   frame with such a point in each row, which the cluster evaluates side by side. It returns `-Inf` outside the
-#'   parameters' domain and where the matrix is numerically singular, so that a search backs away. With
+#'   parameters' domain, at an overflow or `NaN`, and where the matrix is numerically singular, so that a search backs away. With
 #'   `strict = TRUE` it stops there instead, and says why. A finite log-likelihood that cannot be vouched for is always
 #'   an error, of class `cholla_inaccurate`. With `gradient = TRUE` the result has an attribute `gradient`,
 #'   with a row for each point; [cholla_objective()] hands that to [optim()].
@@ -44,6 +46,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     covariance <- with_effects(covariance, has_effects(model) || "effect_variance" %in% c(names(parameters), colnames(parameters)))
     points <- as_points(parameters, covariance)
     for (row in seq_len(nrow(points))) transfer_estimates(cluster, points[row, ], model, covariance$name)
+    if (strict && !all(is.finite(points))) invalid("the parameters must be finite")
     inside <- which(strict | in_domain(points, covariance))
     requests <- lapply(inside, function(row) {
       c(mark_fields(model), list(
@@ -63,7 +66,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
     })
     values <- replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))
     if (!gradient) return(values)
-    slopes <- 0 * points
+    slopes <- array(0, dim(points), dimnames(points))
     for (nth in which(is.finite(values[inside]))) slopes[inside[nth], ] <- unlist(evaluations[[nth]][["gradient"]])
     structure(values, gradient = slopes)
   }

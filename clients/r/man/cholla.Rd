@@ -57,7 +57,7 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 
 \item{max_evaluations}{Give up after this many.}
 
-\item{precision}{Both keep the log-likelihood to 1e-8, but \code{"double"} suits finite differences better.}
+\item{precision}{Both keep the log-likelihood to 1e-8. \code{"double"} is far slower, and serves as a reference.}
 
 \item{cluster}{See \code{\link[=cholla_connect]{cholla_connect()}}.}
 

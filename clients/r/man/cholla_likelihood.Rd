@@ -42,7 +42,7 @@ in km. By default, they are if the second is named \code{lat} or \code{latitude}
 
 \item{reml}{Use the restricted likelihood.}
 
-\item{precision}{Both keep the log-likelihood to 1e-8, but \code{"double"} suits finite differences better.}
+\item{precision}{Both keep the log-likelihood to 1e-8. \code{"double"} is far slower, and serves as a reference.}
 
 \item{cluster}{See \code{\link[=cholla_connect]{cholla_connect()}}.}
 
@@ -89,13 +89,15 @@ already. A row then needs only one of them, and new sites name one in the column
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern
 covariance), or of a matrix or data
 frame with such a point in each row, which the cluster evaluates side by side. It returns \code{-Inf} outside the
-parameters' domain and where the matrix is numerically singular, so that a search backs away. With
+parameters' domain, at an overflow or \code{NaN}, and where the matrix is numerically singular, so that a search backs away. With
 \code{strict = TRUE} it stops there instead, and says why. A finite log-likelihood that cannot be vouched for is always
 an error, of class \code{cholla_inaccurate}. With \code{gradient = TRUE} the result has an attribute \code{gradient},
 with a row for each point; \code{\link[=cholla_objective]{cholla_objective()}} hands that to \code{\link[=optim]{optim()}}.
 }
 \description{
 For an optimizer or a sampler of your own. The mean's coefficients are profiled out.
+Default finite differences work, since the cluster brings the answers at very near points into line.
+Search on the logarithms of the parameters. The function also works in forked and socket workers.
 }
 \examples{
 \dontshow{if (nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))) (if (getRversion() >= "3.4") withAutoprint else force)(\{ # examplesIf}

@@ -24,7 +24,7 @@ use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
-use super::{Node, blocking, driver, maps, pricing, records, watchdog};
+use super::{Node, blocking, driver, maps, neighbours, pricing, records, watchdog};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
@@ -137,7 +137,7 @@ fn or_refuse<F: Future<Output = ()>>(
     })
 }
 
-/// Replaces an attempt that another build stored by this build's first attempt at the same request.
+/// Replaces an attempt, such as one that another build stored, by this build's first attempt at the same request.
 async fn start_afresh(node: &Node, run: &Run) {
     let reader = &Caller { owner: run.analyst.clone(), role: Role::Operator };
     let price = move |run: Run| async move {
@@ -351,6 +351,11 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         let Some(memories) = persevere(&node, run, memories).await else { return };
         verdict = verdict.settle(admitted, &pricing::Capacity::after(&assigned, node.machine, &memories));
     }
+    let look = |run| neighbours::is_failed_by_gradient((&node.ledger, node.machine), run, &verdict);
+    let Some(is_failed_by_gradient) = Box::pin(persevere(&node, run, look)).await else { return };
+    if is_failed_by_gradient {
+        return Box::pin(start_afresh(&node, &assigned)).await;
+    }
     if let Verdict::Again(next) = &verdict
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
     {
@@ -374,7 +379,12 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             let Some(record) = blocking(move || records::answer(&answer, apart)).await else {
                 return report_spoilt(node, &assigned).await;
             };
-            ledger::Verdict::Answer(record)
+            let smooth = |run: Run| neighbours::smoothed(ledger, run, record.clone());
+            match Box::pin(persevere(&node, run, smooth)).await {
+                Some(Some(record)) => ledger::Verdict::Answer(record),
+                Some(None) => return report_spoilt(node, &assigned).await,
+                None => return,
+            }
         }
         Verdict::Again(attempt) => pricing::again(attempt, assigned.dataset.n, node.machine),
         Verdict::Short(..) => unreachable!("a shortage has been settled"),

@@ -19,6 +19,7 @@ pub(crate) mod inquiries;
 mod key;
 pub(crate) mod maps;
 pub mod memory;
+mod neighbours;
 mod options;
 mod parts;
 mod prepared;

@@ -183,7 +183,7 @@ fn is_too_long(columns: &Columns) -> bool {
     columns.0.values().map(Vec::len).sum::<usize>() > MOST_LISTED_NUMBERS
 }
 
-fn is_too_dear(demand: &Demand, most_seconds: Option<u64>) -> bool {
+pub fn is_too_dear(demand: &Demand, most_seconds: Option<u64>) -> bool {
     most_seconds.is_some_and(|most| demand.work.div_ceil(1000) > most)
 }
 

@@ -35,6 +35,9 @@ pub struct Asked {
     pub correction: Option<Correction>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leads: Option<Leads>,
+    /// The cluster chooses these, so they are no part of the question.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub neighbours: Option<Neighbours>,
     /// Options of a later release. To compute without them would answer another question.
     #[serde(flatten)]
     unknown: serde_json::Map<String, serde_json::Value>,
@@ -53,11 +56,25 @@ impl Asked {
                 new_sites: predict.as_ref().map(digest),
                 correction: None,
                 leads: None,
+                neighbours: None,
                 unknown: Default::default(),
             },
             predict,
         ))
     }
+
+    pub fn with_neighbours(self, neighbours: Option<Neighbours>) -> Self {
+        Self { neighbours, ..self }
+    }
+}
+
+/// The earlier evaluations that an answer is brought into line with, by their places in the fit.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Neighbours {
+    /// The nearest.
+    pub base: u64,
+    /// The one whose gradient predicts the change from there. With none, the point's own does.
+    pub gradient: Option<u64>,
 }
 
 /// An evaluation's answer.
@@ -79,6 +96,9 @@ pub struct Saved {
     pub prediction: Option<api::Prediction>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub gradient: Option<likelihood::Gradient>,
+    /// One that was found only for the sake of its neighbours, and is not shown.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unasked_gradient: Option<likelihood::Gradient>,
     /// Without the figures that the ledger counts itself.
     pub report: api::Report,
     pub trace: Option<Location>,
@@ -98,6 +118,10 @@ impl Saved {
             return Err(changed_in_memory());
         }
         decode(record)
+    }
+
+    pub fn any_gradient(&self) -> Option<&likelihood::Gradient> {
+        self.gradient.as_ref().or(self.unasked_gradient.as_ref())
     }
 }
 
@@ -277,6 +301,7 @@ fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) 
         coefficients: coefficients.map(|it| Estimates::new(it.names, it.estimates, it.covariance)),
         prediction,
         gradient: Some(answer.gradient.clone()).filter(|it| !it.parameters.is_empty()),
+        unasked_gradient: None,
         report: report(answer),
         trace: *trace,
         experience: answer.experience.as_ref().and_then(|it| serde_json::to_value(it).ok()),

@@ -1,7 +1,8 @@
 """Covariances and their parameters. The cluster says which exist, so a new one needs no change here."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import cached_property
 from operator import length_hint
 from types import MappingProxyType
 from typing import Any, Self, TypeAlias
@@ -68,6 +69,8 @@ class Parameters(tuple[float, ...]):
 
 
 Point: TypeAlias = Parameters | Mapping[str, float] | ArrayLike
+# Gives bounds for some of the parameters with these names.
+Suggest: TypeAlias = Callable[[tuple[str, ...]], Mapping[str, tuple[float, float]]]
 
 
 def is_table(points: Any) -> bool:
@@ -83,19 +86,36 @@ class Covariance:
 
     Attributes:
         names: Of its parameters, in the order that points and results follow.
-        bounds: The least and the greatest valid value of each, as `scipy.optimize.minimize` takes them.
+        domain: The least and the greatest valid value of each.
     """
 
     # The same with random effects, unless it has those, or an earlier version saved it.
     with_effects: "Covariance | None" = None
 
-    def __init__(self, json: Any) -> None:
+    def __init__(self, json: Any, suggest: Suggest | None = None) -> None:
+        self._suggest = suggest
         if json.get("with_effects") not in (None, json["parameters"]):
-            self.with_effects = Covariance(json | {"parameters": json["with_effects"], "with_effects": None})
+            self.with_effects = Covariance(json | {"parameters": json["with_effects"], "with_effects": None}, suggest)
         self.name: str = json["name"]
         self.description: str = json["description"]
         self.names: tuple[str, ...] = tuple(parameter["name"] for parameter in json["parameters"])
-        self.bounds = [(_end(each["lower"], -math.inf), _end(each["upper"], math.inf)) for each in json["parameters"]]
+        self.domain = [(_end(each["lower"], -math.inf), _end(each["upper"], math.inf)) for each in json["parameters"]]
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """In an earlier version's pickle, the bounds are the domain."""
+        self.__dict__ = {"domain": state.get("bounds")} | state
+
+    @cached_property
+    def bounds(self) -> list[tuple[float, float]]:
+        """Where to search, as `scipy.optimize.minimize` takes it: wide limits from the scales of the model's data.
+
+        They keep the matrix far from singular, so the nugget stays above a millionth of the values' variance. If a search
+        ends on one of them, move it outwards, as far as the `domain` allows.
+        """
+        with np.errstate(all="ignore"):
+            suggested = self._suggest(self.names) if self._suggest else {}
+        ends = [np.clip(suggested.get(name, valid), *valid) for name, valid in zip(self.names, self.domain, strict=True)]
+        return [(float(least), float(most)) if least < most else valid for (least, most), valid in zip(ends, self.domain, strict=True)]
 
     def __repr__(self) -> str:
         return f"Covariance({self.name!r}: {', '.join(self.names)})"
@@ -119,15 +139,13 @@ class Covariance:
         except (TypeError, ValueError, KeyError):
             *most, last = self.names
             raise InvalidInput(f"give {', '.join(most)} and {last}, by name or in order: {point!r}") from None
-        if not all(map(math.isfinite, parameters)):
-            raise InvalidInput(f"the parameters must be finite, not {parameters}")
         return parameters
 
     def allows(self, parameters: Parameters) -> bool:
         """Whether every value is in its parameter's domain."""
         if self.with_effects and len(parameters) > len(self.names):
             return self.with_effects.allows(parameters)
-        return all(least <= value <= most for value, (least, most) in zip(parameters, self.bounds, strict=True))
+        return all(least <= value <= most for value, (least, most) in zip(parameters, self.domain, strict=True))
 
 
 def _end(limit: Any, outward: float) -> float:

@@ -7,7 +7,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
@@ -15,7 +15,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import ArrayLike, NDArray
 
-from . import cells, errors, extras, layers, longitudes, meanings, pollutants, regions, scales, sources
+from . import bounds, cells, errors, extras, layers, longitudes, meanings, pollutants, regions, scales, sources
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Nugget, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
@@ -100,7 +100,7 @@ class Model:
         covariates: Columns of the mean, which may include coordinates. One that is not numeric is a factor.
         intercept: Without it and without covariates, the mean is zero.
         reml: Use the restricted likelihood.
-        precision: Both keep the log-likelihood to 1e-8, but "double" suits finite differences better.
+        precision: Both keep the log-likelihood to 1e-8. "double" is far slower, and serves as a reference.
         method: What to try first; by default "multiscale" for a large dataset. Both keep the log-likelihood to 1e-8.
             `precision="double"` always uses "cholesky", the whole factor, which is much slower there.
         product: How the multiscale method's check multiplies by the covariance matrix; by default the cheaper.
@@ -205,7 +205,7 @@ class Model:
             data.axes.crs,
         )
         self.reml, self.precision, self.method, self.product = spec.reml, spec.precision, spec.method, spec.product
-        plain = Covariance(spec.covariance)
+        plain = Covariance(spec.covariance, partial(bounds.by_name, data, spec.transform))
         self.covariance = plain if spec.effects in (None, "none") else plain.with_effects or plain
         self.coefficient_names = ["intercept"] * data.terms.intercept + data.covariates
         mean = {"intercept": data.terms.intercept, "covariates": data.sent_covariates, "reml": spec.reml}
@@ -361,14 +361,18 @@ class Model:
     def loglik(self, parameters: Point) -> float:
         """The log-likelihood at a point, by name or in the order of `covariance.names`, for an optimizer of your own.
 
-        It is minus infinity outside the parameters' domain and where the matrix is numerically singular, so that a
-        search backs away. `evaluate` raises there instead, and says why. A finite log-likelihood that cannot be
+        It is minus infinity outside the parameters' domain, at an overflow or NaN, and where the matrix is numerically singular,
+        so that a search backs away. `evaluate` raises there instead, and says why. A finite log-likelihood that cannot be
         vouched for raises `Inaccurate`.
         """
         return float(self.logliks([parameters], progress=False)[0])
 
     def negative_loglik(self, parameters: Point | pd.DataFrame) -> Any:
-        """An objective for `scipy.optimize.minimize`. A table with a point in each row gives an array, side by side."""
+        """An objective for `scipy.optimize.minimize`. A table with a point in each row gives an array, side by side.
+
+        Default finite differences work, since the cluster brings the answers at very near points into line. Search on the
+        logarithms of the parameters, or else within `covariance.bounds`. `negative_loglik_and_gradient` takes far fewer evaluations.
+        """
         if is_table(parameters):
             return -self.logliks(self._batch(parameters), progress=False)
         return -self.loglik(parameters)
@@ -784,7 +788,9 @@ class Model:
         return values
 
     def _request(self, parameters: Point, precision: Precision) -> dict[str, Any]:
-        point = {"covariance": self.covariance.name, "parameters": self._parameters(parameters)._asdict()}
+        if not np.isfinite(values := self._parameters(parameters)).all():
+            raise errors.InvalidInput(f"the parameters must be finite, not {values}")
+        point = {"covariance": self.covariance.name, "parameters": values._asdict()}
         point |= self._marks
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
 

@@ -18,7 +18,7 @@ use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
 use crate::pricing;
 use crate::records::{self, Asked, Earlier, Saved};
-use crate::{batches, maps};
+use crate::{batches, maps, neighbours};
 
 /// Room for the most new sites with the most covariates.
 const LONGEST_REQUEST: usize = 12 << 20;
@@ -40,8 +40,7 @@ pub async fn submit(
         && let Some(first) = app.ledger.evaluation_by_key(&caller, key).await?
     {
         let asked = app.aside(move || Asked::of(request).map(|(asked, _)| records::encode(&asked))).await?;
-        let is_same = first.fit == id && records::agree::<Asked>(&first.request, &asked);
-        return if is_same { show(&first).map(Json) } else { Err(ledger::Error::KeyReused.into()) };
+        return again(&first, id, &asked);
     }
     refuse_doubted(&fit.doubts, &request.model()?, request.mean.as_ref(), &request.marks())?;
     let predict_at = match request.predict_at.as_ref().map(|id| id.parse()) {
@@ -70,11 +69,27 @@ pub async fn submit(
     let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
     let submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
     let Some(columns) = apart else {
-        return show(&app.ledger.submit(&caller, key, id, submission).await?).map(Json);
+        let asked = submission.request.clone();
+        let submission = Box::pin(neighbours::tied(by, (&caller, &fit), submission)).await?;
+        return match (app.ledger.submit(&caller, key.clone(), id, submission).await, key) {
+            // An earlier try of this request may have just taken effect, with other neighbours.
+            (Err(reused @ ledger::Error::KeyReused), Some(key)) => {
+                again(&app.ledger.evaluation_by_key(&caller, key).await?.ok_or(reused)?, id, &asked)
+            }
+            (submitted, _) => show(&submitted?).map(Json),
+        };
     };
     let with = |sites: Upload| Submission { sites: Some(NewSites::File(sites.into())), ..submission.clone() };
     let copies = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;
     show(&copies.record(|sites| app.ledger.submit(&caller, key.clone(), id, with(sites))).await?).map(Json)
+}
+
+/// The `first` evaluation that had a request's key, if it is in the same `fit` and `asked` the same.
+fn again(first: &ledger::Evaluation, fit: FitId, asked: &[u8]) -> Reply<Evaluation> {
+    let before =
+        records::decode::<Asked>(&first.request).map(|it| records::encode(&it.with_neighbours(None)));
+    let is_same = first.fit == fit && before.is_ok_and(|before| records::agree::<Asked>(&before, asked));
+    if is_same { show(first).map(Json) } else { Err(ledger::Error::KeyReused.into()) }
 }
 
 /// List a fit's evaluations in order.

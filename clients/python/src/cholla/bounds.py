@@ -1,0 +1,62 @@
+"""Bounds for a user's own optimizer, from the scales of the data.
+
+The domain will not do. Optimizers step to the corners of their bounds, and there its matrix is singular. Some also
+scale their steps by the bounds. The factors here were chosen by trial: see journal/bugs/own-optimizers.md.
+"""
+
+import re
+
+import numpy as np
+import pandas as pd
+from numpy.typing import NDArray
+
+from .data import Data
+from .marks import SENT
+from .records import Transform
+
+EARTH_RADIUS_KM = 6371.0
+# The median of the square of a standard normal variable.
+MEDIAN_SQUARE = 0.455
+
+
+def by_name(data: Data, transform: Transform | None, names: tuple[str, ...]) -> dict[str, tuple[float, float]]:
+    """For the parameters that have a unit, or too wide a domain. An end that the data cannot give is NaN or 0."""
+    table = data.table()
+    rows, values = len(table), table["value"].to_numpy(float)
+    known = {"smoothness": (0.1, 10.0), "ratio": (1e-3, 1.0)}
+    if transform:
+        least, gap = values.min(), np.median(values) - values.min() or np.ptp(values)
+        known["shift"] = min(1e-3 * gap - least, 0 if least > 0 else np.inf), max(100 * gap - least, 0)
+        values = np.log(values if least > 0 else values - least + gap)
+    squares = pd.Series(_residuals(data, table, values) ** 2)
+    by_kind = squares.groupby(table[SENT["pollutant"]].to_numpy() if data.marks.pollutant else np.zeros(rows))
+    # A few wild values must not raise the lower ends. And with a large shift the logarithms vary far less.
+    low = (by_kind.median().min() / MEDIAN_SQUARE or by_kind.mean().min()) / (100 if transform else 1)
+    high = by_kind.mean().max()
+    diameter, duration = _diameter(table, data.axes.geographic), np.ptp(table["time"]) if data.marks.time else np.nan
+    known |= {"variance": (1e-3 * low, 1e3 * high), "nugget": (1e-6 * low, 4 * high)}
+    known["range"] = diameter / rows, 100 * diameter
+    known |= dict.fromkeys(("effect_variance", "static_variance", "drift_variance"), (0.0, 100 * high))
+    known |= dict.fromkeys(("time_range", "drift_range"), (duration / rows, 100 * duration))
+    known["scale"] = 1e-2 * np.sqrt(low / high), 1e2 * np.sqrt(high / low)
+    return {name: known[stem] for name in names if (stem := re.sub(r"\d+$", "", name)) in known}
+
+
+def _residuals(data: Data, table: pd.DataFrame, values: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Of the mean's fit by ordinary least squares."""
+    design = table[data.sent_covariates].to_numpy(float)
+    if data.terms.intercept:
+        design, values = design - design.mean(0), values - values.mean()
+    design = design / np.linalg.norm(design, axis=0).clip(np.finfo(float).tiny)
+    residuals: NDArray[np.float64] = values - design @ np.linalg.lstsq(design, values, rcond=None)[0]
+    return residuals
+
+
+def _diameter(table: pd.DataFrame, is_geographic: bool) -> float:
+    """Of the box round the sites."""
+    if is_geographic:
+        lon, lat = np.radians(table[["lon", "lat"]].to_numpy(float)).T
+        sites = EARTH_RADIUS_KM * np.c_[np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
+    else:
+        sites = table.filter(["x", "y", "z"]).to_numpy(float)
+    return float(np.linalg.norm(np.ptp(sites, axis=0)))

@@ -1,0 +1,171 @@
+//! Which earlier points of its fit a point is tied to.
+
+use api::{NewEvaluation, Precision};
+use covariance::{Model, Role};
+use ledger::EvaluationState;
+
+use crate::records::{self, Asked, Neighbours, Saved};
+
+/// Points are neighbours within this [distance]. Over a longer step the noise is small beside the change.
+const REACH: f64 = 3e-4;
+/// Over a step this short, a gradient predicts the change far better than the noise allows it to be measured.
+pub const SHORT_STEP: f64 = 1e-5;
+/// A variance that is zero, or nearly so, has its changes measured against this share of all the variances.
+const LEAST_SHARE: f64 = 0.01;
+
+/// A request for a log-likelihood, with no prediction.
+pub struct Point {
+    pub model: Model,
+    /// The request without its parameters and its gradient.
+    options: serde_json::Value,
+    /// The places of the parameters that it asks for the gradient by.
+    asked_gradient: Vec<usize>,
+    /// Those that it has the gradient by, or is expected to.
+    gradient: Vec<usize>,
+    is_tied: bool,
+}
+
+impl Point {
+    /// Nothing for a prediction, or in all double, which has little noise and serves as a reference.
+    pub fn new(Asked { request, new_sites, neighbours, .. }: &Asked) -> Option<Self> {
+        let predicts = new_sites.is_some()
+            || request.predict_at.is_some()
+            || request.leave_one_out
+            || request.leave_sites_out;
+        if predicts || request.precision == Precision::Double {
+            return None;
+        }
+        let model = request.model().ok()?;
+        let asked_gradient = request.gradient.as_ref().map_or(Ok(Vec::new()), |by| by.places(&model)).ok()?;
+        let finds_all = asked_gradient.is_empty() && neighbours.is_some_and(|it| it.gradient.is_none());
+        let gradient = if finds_all { (0..model.values().len()).collect() } else { asked_gradient.clone() };
+        let options = NewEvaluation { parameters: Default::default(), gradient: None, ..request.clone() };
+        let options = serde_json::to_value(options).ok()?;
+        Some(Self { model, options, asked_gradient, gradient, is_tied: neighbours.is_some() })
+    }
+
+    pub fn asks_for_gradient(&self) -> bool {
+        !self.asked_gradient.is_empty()
+    }
+
+    /// The point of an `earlier` evaluation, if that has the same options, is within reach and has not failed.
+    pub fn in_reach(&self, earlier: &ledger::Evaluation) -> Option<Self> {
+        let mut point = Self::new(&records::decode(&earlier.request).ok()?)?;
+        let is_alike = point.options == self.options && point.model.names().eq(self.model.names());
+        if !is_alike || distance(&point.model, &self.model) > REACH {
+            return None;
+        }
+        match &earlier.state {
+            EvaluationState::Failed(_) => return None,
+            EvaluationState::Saved(answer) if Saved::read(answer).ok()?.any_gradient().is_none() => {
+                point.gradient.clear();
+            }
+            _ => {}
+        }
+        Some(point)
+    }
+
+    /// Its neighbours among the `earlier` points in reach, which are in order, each with its place in the fit.
+    pub fn neighbours(&self, earlier: &[(u64, Self)]) -> Option<Neighbours> {
+        let (base, nearest) = self.nearest(earlier.iter())?;
+        let changed = |other: &Self| {
+            let pairs = other.model.values().iter().zip(self.model.values()).enumerate();
+            Vec::from_iter(pairs.filter(|(_, (a, b))| a != b).map(|(place, _)| place))
+        };
+        let step = changed(nearest);
+        // A point that is asked for again keeps its answer, but only where differences are being taken.
+        if step.is_empty() && !earlier.iter().any(|(_, it)| it.is_tied) {
+            return None;
+        }
+        let serves = |it: &Self| {
+            !it.gradient.is_empty()
+                && step.iter().chain(&changed(it)).all(|place| it.gradient.contains(place))
+        };
+        let gradient = self.nearest(earlier.iter().filter(|(_, it)| serves(it))).map(|(seq, _)| *seq);
+        // A simplex that has shrunk moves along all axes at once, and must not pay for a gradient.
+        let is_a_difference = step.len() <= 1 || distance(&nearest.model, &self.model) <= SHORT_STEP;
+        let finds_its_own = if self.asks_for_gradient() { serves(self) } else { is_a_difference };
+        (gradient.is_some() || finds_its_own).then_some(Neighbours { base: *base, gradient })
+    }
+
+    /// Of equally near ones, the latest.
+    fn nearest<'a>(
+        &self,
+        among: impl DoubleEndedIterator<Item = &'a (u64, Self)>,
+    ) -> Option<&'a (u64, Self)> {
+        among.rev().min_by(|(_, a), (_, b)| {
+            distance(&a.model, &self.model).total_cmp(&distance(&b.model, &self.model))
+        })
+    }
+}
+
+/// The length of the step between two models, with each parameter's change relative to its size.
+pub fn distance(from: &Model, to: &Model) -> f64 {
+    let is_variance = |place: &usize| matches!(to.role(*place), Role::Variance | Role::Nugget | Role::Effect);
+    let places = 0..to.values().len();
+    let total: f64 = places.clone().filter(is_variance).map(|place| to.values()[place]).sum();
+    let change = |place: usize| {
+        let value = to.values()[place];
+        let size =
+            if is_variance(&place) { value + LEAST_SHARE * total } else { to.unit(place).max(value.abs()) };
+        (value - from.values()[place]) / size
+    };
+    places.map(change).map(|it| it * it).sum::<f64>().sqrt()
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::*;
+
+    const START: [f64; 4] = [1.0, 15e3, 0.5, 0.1];
+
+    pub fn point(values: [f64; 4], gradient: bool, neighbours: Option<Neighbours>) -> Point {
+        let model = Model::matern(1.0, 1.0, 1.0, 1.0).with_values(&values);
+        let request = NewEvaluation::new(&model, Default::default(), None, Precision::Mixed);
+        let request = NewEvaluation { gradient: Some(api::GradientBy::All(gradient)), ..request };
+        Point::new(&Asked::of(request).unwrap().0.with_neighbours(neighbours)).unwrap()
+    }
+
+    /// The base and the source of the gradient for each of a fit's points.
+    fn ties(path: &[[f64; 4]]) -> Vec<Option<(u64, Option<u64>)>> {
+        let mut chosen: Vec<Option<Neighbours>> = Vec::new();
+        for &values in path {
+            let own = point(values, false, None);
+            let earlier = (0..).zip(path.iter().zip(&chosen).map(|(&it, &tie)| point(it, false, tie)));
+            let earlier = Vec::from_iter(earlier.filter(|(_, it)| distance(&it.model, &own.model) <= REACH));
+            chosen.push(own.neighbours(&earlier));
+        }
+        chosen.iter().map(|it| it.map(|it| (it.base, it.gradient))).collect()
+    }
+
+    fn stepped(mut values: [f64; 4], place: usize, step: f64) -> [f64; 4] {
+        values[place] += step;
+        values
+    }
+
+    #[test]
+    fn the_differences_round_a_point_share_one_gradient() {
+        let path = [START, stepped(START, 0, 1e-8), stepped(START, 0, -1e-8), stepped(START, 1, 1.0)];
+        assert_eq!(ties(&path), [None, Some((0, None)), Some((0, Some(1))), Some((0, Some(1)))]);
+    }
+
+    #[test]
+    fn a_small_nugget_is_measured_against_the_variance() {
+        for nugget in [0.0, 1e-6] {
+            let start = [1.0, 1.0, 0.5, nugget];
+            assert_eq!(ties(&[start, stepped(start, 3, 1e-8)]), [None, Some((0, None))]);
+        }
+    }
+
+    #[test]
+    fn a_small_simplex_and_a_repeated_point_find_no_gradient() {
+        let path = [START, START.map(|it| it * (1.0 + 5e-5)), START, stepped(START, 3, 0.005)];
+        assert_eq!(ties(&path), [None; 4]);
+    }
+
+    #[test]
+    fn among_differences_a_repeated_point_is_tied_to_itself() {
+        let near = stepped(START, 2, 1e-8);
+        assert_eq!(ties(&[START, near, START, near])[2..], [Some((0, Some(1))), Some((1, Some(1)))]);
+    }
+}

@@ -1,0 +1,118 @@
+//! Makes the answers at very near points of a fit differ as the exact values do, so that finite differences work.
+//!
+//! An answer's last digits are noise, which swamps the change over a step of 1e-8. So a point that is very near an earlier
+//! one, its *base*, is evaluated and checked as usual, and its answer is then moved to the base's answer plus the change that
+//! a gradient predicts. The move is added to its bound, so nothing is trusted (Lemma 66 of `docs/method.md`).
+//!
+//! The base is chosen when the point is submitted, and is saved with the request. So neither timing nor the loss of a node
+//! changes a bit. See `journal/bugs/own-optimizers.md`.
+
+mod choice;
+mod smoothing;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ledger::{Caller, Demand, EvaluationState, Ledger, Role, Run, Submission};
+use likelihood::{Machine, Verdict};
+
+use self::choice::Point;
+use self::smoothing::Answered;
+use super::build::BUILD_MARK;
+use super::pricing;
+use super::records::{self, Asked, Neighbours, Saved};
+
+/// A point looks for its neighbours among this many before it. Central differences of 20 parameters take 41.
+const WINDOW: u64 = 64;
+
+/// The same `submission` to a `fit`, but tied to its neighbours if it has any. It then waits for their answers, and finds the
+/// gradient if none of them does.
+pub async fn tied(
+    (ledger, machine): (&Ledger, Machine),
+    (caller, fit): (&Caller, &ledger::Fit),
+    submission: Submission,
+) -> Result<Submission, api::Error> {
+    let asked: Asked = records::decode(&submission.request)?;
+    let Some(point) = Point::new(&asked).filter(|_| fit.submitted > 0) else { return Ok(submission) };
+    let (earlier, _) = ledger.evaluations(caller, fit.id, fit.submitted.saturating_sub(WINDOW)).await?;
+    let earlier = Vec::from_iter(earlier.iter().filter_map(|it| Some((it.seq, point.in_reach(it)?))));
+    let Some(neighbours) = point.neighbours(&earlier) else { return Ok(submission) };
+    // An earlier release would refuse such a request.
+    if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
+        return Ok(submission);
+    }
+    let mut tied = submission.clone();
+    if neighbours.gradient.is_none() && !point.asks_for_gradient() {
+        let attempt = records::attempt(&submission.attempt).expect("this build has just stored it");
+        let (attempt, demand) = pricing::price(attempt.with_unasked_gradient(), fit.n, machine);
+        if is_refused(ledger, fit.id, demand, ledger.most_seconds(caller).await?).await? {
+            return Ok(submission);
+        }
+        (tied.attempt, tied.demand) = (attempt, Demand { is_raised: submission.demand.is_raised, ..demand });
+    }
+    tied.demand.awaits = tied.demand.awaits.max(Some(neighbours.base)).max(neighbours.gradient);
+    tied.request = records::encode(&asked.with_neighbours(Some(neighbours)));
+    Ok(tied)
+}
+
+/// Whether this `verdict` would cost a `run` its answer, perhaps only because of a gradient that nobody asked for. The run
+/// should then start again without.
+pub async fn is_failed_by_gradient(
+    (ledger, machine): (&Ledger, Machine),
+    run: Run,
+    verdict: &Verdict,
+) -> Result<bool, api::Error> {
+    let is_unasked = records::decode::<Asked>(&run.request)
+        .is_ok_and(|it| it.neighbours.is_some() && Point::new(&it).is_some_and(|it| !it.asks_for_gradient()));
+    if !is_unasked || records::attempt(&run.attempt).is_none_or(|it| it.request().gradient.is_empty()) {
+        return Ok(false);
+    }
+    Ok(match verdict {
+        Verdict::Answer(_) => false,
+        Verdict::Refused(_) | Verdict::Short(..) => true,
+        Verdict::Again(next) => {
+            let demand = pricing::demand_of(next, run.dataset.n, machine);
+            is_refused(ledger, run.fit, demand, run.most_seconds).await?
+        }
+    })
+}
+
+async fn is_refused(
+    ledger: &Ledger,
+    fit: ledger::FitId,
+    demand: Demand,
+    most_seconds: Option<u64>,
+) -> Result<bool, ledger::Error> {
+    Ok(pricing::is_too_dear(&demand, most_seconds) || ledger.refusal(fit, demand).await?.is_some())
+}
+
+/// The `record` of a run's answer, moved into line with its neighbours if it has any. Nothing if it has changed in memory.
+pub async fn smoothed(ledger: &Ledger, run: Run, record: Bytes) -> Result<Option<Bytes>, api::Error> {
+    let Ok(Asked { neighbours: Some(Neighbours { base, gradient }), .. }) = records::decode(&run.request)
+    else {
+        return Ok(Some(record));
+    };
+    // The run has waited for both, so their outcomes are final.
+    let owner = Caller { owner: run.analyst.clone(), role: Role::Analyst };
+    let base = ledger.evaluation(&owner, run.fit, base, Duration::ZERO).await?;
+    let source = match gradient {
+        Some(seq) => Some(ledger.evaluation(&owner, run.fit, seq, Duration::ZERO).await?),
+        None => None,
+    };
+    let make = || {
+        let own = answered(&run.request, &record)?;
+        let source = source.as_ref().map_or_else(|| answered(&run.request, &record), saved_in);
+        Some(records::encode(&own.smoothed(base.seq, saved_in(&base).as_ref(), source.as_ref())))
+    };
+    // The numbers are outside their seal meanwhile, so this is done twice.
+    Ok(make().filter(|smoothed| Some(smoothed) == make().as_ref()))
+}
+
+fn saved_in(evaluation: &ledger::Evaluation) -> Option<Answered> {
+    let EvaluationState::Saved(answer) = &evaluation.state else { return None };
+    answered(&evaluation.request, answer)
+}
+
+fn answered(request: &[u8], answer: &[u8]) -> Option<Answered> {
+    Some(Answered { point: Point::new(&records::decode(request).ok()?)?, saved: Saved::read(answer).ok()? })
+}

@@ -1,0 +1,122 @@
+//! The move of an answer, and what it adds to the bound: Lemma 66 of `docs/method.md`.
+
+use covariance::Model;
+use likelihood::Gradient;
+use optimizer::PROMISED;
+
+use super::choice::{Point, SHORT_STEP, distance};
+use crate::records::Saved;
+
+/// The most that a bound may come to. The rest of the promise covers the ratio of the answer to the exact value.
+const MOST_BOUND: f64 = 0.999 * PROMISED;
+/// The longest move after a step that is not short. It leaves room for the short steps that may follow, which inherit it.
+const MOST_FOR_A_LONG_STEP: f64 = 0.25 * PROMISED;
+
+/// A point with its answer.
+pub struct Answered {
+    pub point: Point,
+    pub saved: Saved,
+}
+
+impl Answered {
+    /// The answer to save. It is in line with that of its `base`, which is evaluation `seq`, by the gradient of `source`.
+    /// It stays where it is if either has failed, or if the move would be too long.
+    pub fn smoothed(self, seq: u64, base: Option<&Self>, source: Option<&Self>) -> Saved {
+        let moved = base.zip(source).and_then(|(base, source)| self.moved(base, source));
+        let Self { point, mut saved } = self;
+        if !point.asks_for_gradient() {
+            saved.unasked_gradient = saved.gradient.take();
+        }
+        if let Some((loglik, error_bound)) = moved {
+            // The noise is the log-determinant's, since the error of the quadratic form is of second order.
+            saved.logdet -= 2.0 * (loglik - saved.loglik);
+            (saved.loglik, saved.error_bound, saved.report.smoothed_from) = (loglik, error_bound, Some(seq));
+        }
+        saved
+    }
+
+    /// The new log-likelihood and its relative bound.
+    fn moved(&self, base: &Self, source: &Self) -> Option<(f64, f64)> {
+        let (from, to) = (&base.point.model, &self.point.model);
+        let loglik =
+            base.saved.loglik + change(source.saved.any_gradient()?, &source.point.model, [from, to]);
+        let error = |it: &Self| it.saved.error_bound * it.saved.loglik.abs();
+        let length = (loglik - self.saved.loglik).abs();
+        let bound = (error(self) + length) / loglik.abs();
+        // A longer move than both errors together shows that the prediction is worse than the answer.
+        let is_plausible = length <= error(self) + error(base);
+        let leaves_room = distance(from, to) <= SHORT_STEP || length <= MOST_FOR_A_LONG_STEP * loglik.abs();
+        (is_plausible && leaves_room && bound <= MOST_BOUND).then_some((loglik, bound))
+    }
+}
+
+/// The change in the log-likelihood between two models, by the parabola that has the `gradient` and its information `at` a third.
+fn change(gradient: &Gradient, at: &Model, [from, to]: [&Model; 2]) -> f64 {
+    let (at, from, to) = (at.values(), from.values(), to.values());
+    let midway =
+        Vec::from_iter(gradient.parameters.iter().map(|&i| ((from[i] - at[i]) + (to[i] - at[i])) / 2.0));
+    let rows = gradient.parameters.iter().zip(gradient.of_loglik()).zip(&gradient.information);
+    let bend = |row: &[f64]| row.iter().zip(&midway).map(|(a, b)| a * b).sum::<f64>();
+    rows.map(|((&i, slope), row)| (to[i] - from[i]) * (slope - bend(row))).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::choice::tests::point;
+    use super::*;
+
+    const BOUND: f64 = 4e-9;
+
+    /// A parabola in the variance.
+    fn exact(variance: f64) -> f64 {
+        -1e4 + 300.0 * (variance - 1.0) - 2e3 * (variance - 1.0).powi(2)
+    }
+
+    /// With an `error` in the log-likelihood, and the gradient's `slope`.
+    fn answered(variance: f64, error: f64, slope: f64) -> Answered {
+        let gradient = Gradient {
+            parameters: vec![0],
+            of_logdet: vec![-2.0 * slope],
+            of_quadratic: vec![0.0],
+            information: vec![vec![4e3]],
+            ..Default::default()
+        };
+        let loglik = exact(variance) + error;
+        let saved = serde_json::json!({
+            "loglik": loglik, "logdet": -2.0 * loglik, "quadratic": 0.0, "error_bound": BOUND, "gradient": gradient,
+            "report": api::Report::default(),
+        });
+        Answered {
+            point: point([variance, 1.0, 0.5, 0.1], false, None),
+            saved: serde_json::from_value(saved).unwrap(),
+        }
+    }
+
+    #[test]
+    fn differences_are_those_of_the_exact_values() {
+        let base = answered(1.0, 2e-6, 300.0);
+        for step in [1e-8, -1e-6, 1e-4] {
+            let saved = answered(1.0 + step, -1e-6, 0.0).smoothed(0, Some(&base), Some(&base));
+            let error = saved.loglik - base.saved.loglik - (exact(1.0 + step) - exact(1.0));
+            assert!(error.abs() < 1e-11 && saved.logdet == -2.0 * saved.loglik, "{step}: {error}");
+            assert!(saved.gradient.is_none() && saved.unasked_gradient.is_some());
+        }
+    }
+
+    /// The answer is already at the edge of its interval, so the bound fails unless the move is added to it.
+    #[test]
+    fn a_wrong_gradient_cannot_break_the_bound_or_the_promise() {
+        let (variance, mut moves) = (1.0 + 1e-6, 0);
+        for slope in (0..500).map(f64::from).chain([f64::MAX, -1e9]) {
+            let base = answered(1.0, 0.0, slope);
+            let saved = answered(variance, 0.999e4 * BOUND, 0.0).smoothed(0, Some(&base), Some(&base));
+            assert!(
+                (saved.loglik - exact(variance)).abs() <= saved.error_bound * saved.loglik.abs(),
+                "{slope}"
+            );
+            assert!(saved.error_bound <= PROMISED, "{slope}");
+            moves += usize::from(saved.report.smoothed_from.is_some());
+        }
+        assert!((100..150).contains(&moves), "{moves}");
+    }
+}

@@ -1,0 +1,84 @@
+"""Finite differences over plain HTTP. Answers at very near points are in line, and each is within its bound."""
+
+import numpy as np
+import pytest
+import reference
+from cluster import Cluster, members, refusal
+
+POINT = {"variance": 800.0, "range": 0.13, "smoothness": 0.5, "nugget": 1e-6}
+RNG = np.random.default_rng(0)
+SITES = RNG.random((1500, 2))
+CORRELATION = np.exp(-reference.distances(SITES, SITES, False) / 0.1)
+VALUES = 30 * np.linalg.cholesky(CORRELATION) @ RNG.standard_normal(len(SITES))
+CSV = "x,y,value\n" + "".join(f"{x!r},{y!r},{value!r}\n" for x, y, value in np.c_[SITES, VALUES].tolist())
+NAMES = ("range", "smoothness", "nugget")
+
+
+def stepped(name, step):
+    return POINT | {name: POINT[name] + step}
+
+
+def exact(point):
+    return reference.loglik(SITES, False, VALUES, point)
+
+
+def bits(answers):
+    return [(it["loglik"], it["logdet"], it["error_bound"], it["report"].get("smoothed_from")) for it in answers]
+
+
+PATH = [POINT, *(stepped(name, sign * 1e-8) for name in NAMES for sign in (1, -1))]
+
+
+@pytest.fixture(scope="module")
+def running(tmp_path_factory):
+    with Cluster(1, tmp_path_factory.mktemp("differences"), threads=2) as cluster:
+        yield cluster, cluster.upload(CSV)
+
+
+def test_short_steps_give_the_slope_and_keep_the_promise(running):
+    cluster, dataset = running
+    fit = cluster.new_fit(dataset)
+    answers = [cluster.evaluate(fit, point) for point in PATH]
+    for point, answer in zip(PATH, answers, strict=True):
+        assert abs(answer["loglik"] / exact(point) - 1) <= answer["error_bound"] <= 1e-8
+        terms = len(SITES) * np.log(2 * np.pi) + answer["logdet"] + answer["quadratic"]
+        assert -2 * answer["loglik"] == pytest.approx(terms, rel=1e-14)
+        assert "gradient" not in answer
+    for name, ahead, behind in zip(NAMES, answers[1::2], answers[2::2], strict=True):
+        slope = (exact(stepped(name, 1e-6)) - exact(stepped(name, -1e-6))) / 2e-6
+        for high, low, step in ((ahead, answers[0], 1e-8), (ahead, behind, 2e-8)):
+            assert (high["loglik"] - low["loglik"]) / step == pytest.approx(slope, rel=1e-4, abs=1e-3), name
+    assert [cluster.evaluate(fit, point)["loglik"] for point in PATH[::-2]] == [it["loglik"] for it in answers[::-2]]
+
+
+def test_a_point_whose_neighbour_is_cancelled_or_has_other_options_is_answered_by_itself(running):
+    cluster, dataset = running
+    fit = cluster.new_fit(dataset)
+    seqs = [cluster.submit(fit, point) for point in PATH]
+    cluster.request("POST", f"/v1/fits/{fit}/evaluations/{seqs[1]}/cancel")
+    assert cluster.result(fit, seqs[-1])["loglik"] == pytest.approx(exact(PATH[-1]), rel=1e-8)
+    assert "smoothed_from" not in cluster.evaluate(fit, PATH[2], mean={"intercept": True})["report"]
+
+
+def test_a_near_point_that_is_sent_again_takes_effect_once(running):
+    cluster, dataset = running
+    fit = cluster.new_fit(dataset)
+    cluster.submit(fit, POINT)
+    assert [cluster.submit(fit, PATH[1], key="near") for _ in range(2)] == [1, 1]
+    assert cluster.result(fit, 1)["report"]["smoothed_from"] == 0
+    assert refusal(cluster.submit, fit, PATH[2], key="near").status == 409
+
+
+def test_a_batch_has_the_same_bits_as_a_loop_though_the_leader_is_lost(tmp_path):
+    with Cluster(3, tmp_path) as cluster:
+        dataset = cluster.upload(CSV)
+        calm, harmed = cluster.new_fit(dataset), cluster.new_fit(dataset)
+        answers = [cluster.evaluate(calm, point, nodes=1) for point in PATH]
+        assert [it["report"].get("smoothed_from") for it in answers] == [None] + [0] * 6
+        leader = next(cluster.urls.index(url) for url, it in members(cluster).items() if it["role"] == "leader")
+        other = (leader + 1) % 3
+        seqs = [cluster.submit(harmed, point, other, nodes=1) for point in PATH[:4]]
+        cluster.kill(leader)
+        cluster.await_ready(other)
+        seqs += [cluster.submit(harmed, point, other, nodes=1) for point in PATH[4:]]
+        assert bits(cluster.result(harmed, seq, other) for seq in seqs) == bits(answers)
