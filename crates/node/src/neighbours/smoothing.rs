@@ -1,6 +1,6 @@
 //! The move of an answer, and what it adds to the bound: Lemma 66 of `docs/method.md`.
 
-use covariance::Model;
+use covariance::{Model, SmallFactor};
 use likelihood::Gradient;
 use optimizer::PROMISED;
 
@@ -23,7 +23,9 @@ impl Answered {
     /// It stays where it is if either has failed, or if the move would be too long.
     pub fn smoothed(self, seq: u64, base: Option<&Self>, source: Option<&Self>) -> Saved {
         let moved = base.zip(source).and_then(|(base, source)| self.moved(base, source));
+        let gradient = base.filter(|_| moved.is_some()).and_then(|base| self.moved_gradient(base));
         let Self { point, mut saved } = self;
+        saved.gradient = gradient.or(saved.gradient);
         if !point.asks_for_gradient() {
             saved.unasked_gradient = saved.gradient.take();
         }
@@ -48,6 +50,24 @@ impl Answered {
         let leaves_room = distance(from, to) <= SHORT_STEP || length <= MOST_FOR_A_LONG_STEP * loglik.abs();
         (is_plausible && leaves_room && bound <= MOST_BOUND).then_some((loglik, bound))
     }
+
+    /// Some optimizers take differences of gradients. So after a short step, its gradient is that of the `base` plus the change
+    /// that the information predicts. The move is added to the gradient's bound.
+    fn moved_gradient(&self, base: &Self) -> Option<Gradient> {
+        let (own, before) = (self.saved.gradient.as_ref()?, base.saved.gradient.as_ref()?);
+        let (from, to) = (&base.point.model, &self.point.model);
+        if own.parameters != before.parameters || distance(from, to) > SHORT_STEP {
+            return None;
+        }
+        let step = Vec::from_iter(own.parameters.iter().map(|&i| to.values()[i] - from.values()[i]));
+        let rows = before.of_logdet.iter().zip(&before.information);
+        let of_logdet = rows.map(|(slope, row)| slope + 2.0 * tile::dot(row, &step)).collect();
+        let moved = Gradient { of_logdet, of_quadratic: before.of_quadratic.clone(), ..own.clone() };
+        let shift = moved.of_loglik().iter().zip(own.of_loglik()).map(|(new, old)| new - old).collect();
+        let shift = SmallFactor::new(step.len(), step.len(), |r, c| own.information[r][c])?.forward(shift);
+        let (length, bound) = (tile::dot(&shift, &shift).sqrt(), own.error_bound?);
+        (length <= 2.0 * bound).then_some(Gradient { error_bound: Some(bound + length), ..moved })
+    }
 }
 
 /// The change in the log-likelihood between two models, by the parabola that has the `gradient` and its information `at` a third.
@@ -56,8 +76,7 @@ fn change(gradient: &Gradient, at: &Model, [from, to]: [&Model; 2]) -> f64 {
     let midway =
         Vec::from_iter(gradient.parameters.iter().map(|&i| ((from[i] - at[i]) + (to[i] - at[i])) / 2.0));
     let rows = gradient.parameters.iter().zip(gradient.of_loglik()).zip(&gradient.information);
-    let bend = |row: &[f64]| row.iter().zip(&midway).map(|(a, b)| a * b).sum::<f64>();
-    rows.map(|((&i, slope), row)| (to[i] - from[i]) * (slope - bend(row))).sum()
+    rows.map(|((&i, slope), row)| (to[i] - from[i]) * (slope - tile::dot(row, &midway))).sum()
 }
 
 #[cfg(test)]
@@ -101,6 +120,21 @@ mod tests {
             assert!(error.abs() < 1e-11 && saved.logdet == -2.0 * saved.loglik, "{step}: {error}");
             assert!(saved.gradient.is_none() && saved.unasked_gradient.is_some());
         }
+    }
+
+    #[test]
+    fn a_gradient_follows_that_of_its_base_and_its_bound_has_the_move() {
+        let asking = |variance, slope| {
+            let mut saved = answered(variance, 0.0, slope).saved;
+            saved.gradient.as_mut().unwrap().error_bound = Some(1e-3);
+            Answered { point: point([variance, 1.0, 0.5, 0.1], true, None), saved }
+        };
+        let base = asking(1.0, 300.0);
+        let after = |slope| asking(1.0 + 1e-8, slope).smoothed(0, Some(&base), Some(&base)).gradient.unwrap();
+        let (near, far) = (after(300.05), after(301.0));
+        assert!((near.of_loglik()[0] - (300.0 - 4e-5)).abs() < 1e-10);
+        assert!((near.error_bound.unwrap() - (1e-3 + 0.05 / 4e3_f64.sqrt())).abs() < 1e-5);
+        assert_eq!((far.of_loglik()[0], far.error_bound), (301.0, Some(1e-3)));
     }
 
     /// The answer is already at the edge of its interval, so the bound fails unless the move is added to it.
