@@ -379,7 +379,7 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             let Some(record) = blocking(move || records::answer(&answer, apart)).await else {
                 return report_spoilt(node, &assigned).await;
             };
-            let smooth = |run: Run| neighbours::smoothed(ledger, run, record.clone());
+            let smooth = |run: Run| neighbours::smoothed(&node.ledger, run, record.clone());
             match Box::pin(persevere(&node, run, smooth)).await {
                 Some(Some(record)) => ledger::Verdict::Answer(record),
                 Some(None) => return report_spoilt(node, &assigned).await,

@@ -16,6 +16,7 @@ from scipy.spatial.distance import cdist
 from scipy.special import gamma, kv
 from verdict import verdict
 
+METHODS = ("L-BFGS-B", "SLSQP", "trust-constr")
 START, rng = np.array([1, 0.2, 0.5, 0.1]), np.random.default_rng(0)
 sites = rng.random((200, 2))
 
@@ -43,6 +44,6 @@ with node():
     assert abs(dense(control.x) - least) < 0.01, f"the control: {control}"
     starts, bounds = [START, *START * 3 ** rng.uniform(-1, 1, (5, 4))], model.covariance.bounds
     found = [minimize(model.negative_loglik_and_gradient, start, jac=True, bounds=bounds) for start in starts]
-    found += [minimize(model.negative_loglik, START, bounds=bounds, method=method) for method in ("L-BFGS-B", "SLSQP")]
+    found += [minimize(model.negative_loglik, START, bounds=bounds, method=method) for method in METHODS]
 short = np.array([dense(it.x) - least for it in found])
 verdict(not (short < 0.01).all(), f"the searches end {short.round(2)} below the dense maximum")

@@ -115,7 +115,10 @@ class Covariance:
         with np.errstate(all="ignore"):
             suggested = self._suggest(self.names) if self._suggest else {}
         ends = [np.clip(suggested.get(name, valid), *valid) for name, valid in zip(self.names, self.domain, strict=True)]
-        return [(float(least), float(most)) if least < most else valid for (least, most), valid in zip(ends, self.domain, strict=True)]
+        pairs = zip(ends, self.domain, strict=True)
+        from .feasible import FeasibleBounds  # scipy's optimizers are slow to import
+
+        return FeasibleBounds((float(least), float(most)) if least < most else valid for (least, most), valid in pairs)
 
     def __repr__(self) -> str:
         return f"Covariance({self.name!r}: {', '.join(self.names)})"
