@@ -82,3 +82,21 @@ def test_a_batch_has_the_same_bits_as_a_loop_though_the_leader_is_lost(tmp_path)
         cluster.await_ready(other)
         seqs += [cluster.submit(harmed, point, other, nodes=1) for point in PATH[4:]]
         assert bits(cluster.result(harmed, seq, other) for seq in seqs) == bits(answers)
+
+
+def test_a_near_point_is_answered_where_its_gradient_would_be_refused(running):
+    cluster, _ = running
+    fit = cluster.new_fit(cluster.upload("".join(CSV.splitlines(keepends=True)[:301])))
+    for smoothness in (3, 5):
+        point = POINT | {"smoothness": smoothness, "range": 0.3, "nugget": 0}
+        assert cluster.evaluate(fit, point, gradient=True)["state"] == "failed"
+        base, near = (cluster.evaluate(fit, point | {"range": 0.3 + step}) for step in (0, 1e-8))
+        assert near["loglik"] == pytest.approx(base["loglik"], rel=1e-5)
+
+
+def test_differences_of_gradients_give_the_information(running):
+    cluster, dataset = running
+    fit = cluster.new_fit(dataset)
+    base, near = (cluster.evaluate(fit, point, gradient=True) for point in PATH[:2])
+    for name, information in base["information"]["range"].items():
+        assert (base["gradient"][name] - near["gradient"][name]) / 1e-8 == pytest.approx(information, rel=1e-3)
