@@ -16,13 +16,14 @@ An overflow in a line search ended R's BFGS, and R's socket workers took a local
 | Smooth in each client | Written twice, and of no use over plain HTTP. |
 | **Evaluate, check, and move the answer** | The proof is the triangle inequality (Lemma 66). An answer uses at most half of the promise, so there is room. |
 
-The details each answer a way in which a simpler rule would fail. They were reasoned out, and not each measured.
+The details each answer a way in which a simpler rule would fail. Most were reasoned out, and not measured.
 
 - **The base is the nearest point,** and its saved answer is used. So the differences round a point are right whether or not that point was itself moved.
 - **The change is a parabola's,** with Fisher's information. With a straight line, a Hessian by differences would silently be zero.
 - **A move after a long step may use only a quarter of the promise.** The short steps that follow inherit it, and one of those that could not be moved would give a wild slope.
 - **A move must be within the two answers' bounds.** Otherwise the prediction is worse than the answer, as it is where a small matrix is factored in double.
-- **Only a step along one axis, or of under 1e-5, causes a gradient.** A simplex moves along all axes, and by default ends at about 1e-4. So it pays one read of the ledger for each point, and no more.
+- **Only a step along one or two axes, or of under 1e-7, causes a gradient.** A simplex moves along all axes, so it pays one read of the ledger for each point, and no more.
+  The first limit was 1e-5, which was too wide. An ordinary Nelder-Mead search then had its last 5 points smoothed. One whose nugget went to zero had 417, and took 798 evaluations, against 492 with the noise and 680 in all double.
 - **A variance counts as at least 1% of all variances.** Otherwise a step of 1e-8 from a nugget of 0 or 1e-6 would not be near. The cost is that a scan of very small nuggets finds a gradient that it cannot use.
 - **The neighbours are saved with the request,** and the point waits for them as a batch's points wait for an anchor. So a batch has the bits of a loop, also after a loss. They are no part of the question, so a repeated idempotency key ignores them.
 - **A gradient that nobody asked for never costs an answer.** If the evaluation is then refused, or would not fit, it starts again without.
@@ -30,7 +31,18 @@ The details each answer a way in which a simpler rule would fail. They were reas
 
 The cluster's own search submits by another way, and is untouched.
 
-RESULTS
+These are single runs with default settings and default differences, from (0.5, 0.1, 0.6, 0.1), on data simulated at (1, 0.05, 0.8, 0.05). *Peak* means no lower than the cluster's own fit, and the number counts evaluations.
+
+| Optimizer | Sites | On logarithms | Within the bounds |
+|---|---|---|---|
+| L-BFGS-B | 2,000 | peak, 110; was 1.3 below | peak, 170; was 14 below, with the new bounds alone |
+| L-BFGS-B | 30,000 | peak, 100 | peak, to 0.001 after about 250 |
+| BFGS; CG | 2,000 | peak, 122; peak, 688, without success | |
+| SLSQP | 2,000 | peak, 257 | peak, 153 |
+| trust-constr | 2,000; 1,000 | peak, 305 | peak, 345 |
+| TNC | 2,000 | 0.002 below, without success | 4.6 below, without success |
+| R's `nlm`; `nlminb` | 2,000 | peak, 111; peak, 131 | |
+| R's `nlminb` | 30,000 | peak, 172, converged; it used to report false convergence | |
 
 ## The bounds
 

@@ -10,6 +10,9 @@ use crate::records::{self, Asked, Neighbours, Saved};
 const REACH: f64 = 3e-4;
 /// Over a step this short, a gradient predicts the change far better than the noise allows it to be measured.
 pub const SHORT_STEP: f64 = 1e-5;
+/// The longest step that is taken for a finite difference, if it changes one parameter, two, or more. It may change several
+/// if the optimizer has other coordinates, such as a total variance and a share.
+const LONGEST_DIFFERENCES: [f64; 3] = [REACH, SHORT_STEP, 1e-7];
 /// A variance that is zero, or nearly so, has its changes measured against this share of all the variances.
 const LEAST_SHARE: f64 = 0.01;
 
@@ -83,7 +86,8 @@ impl Point {
         };
         let gradient = self.nearest(earlier.iter().filter(|(_, it)| serves(it))).map(|(seq, _)| *seq);
         // A simplex that has shrunk moves along all axes at once, and must not pay for a gradient.
-        let is_a_difference = step.len() <= 1 || distance(&nearest.model, &self.model) <= SHORT_STEP;
+        let longest = LONGEST_DIFFERENCES[step.len().clamp(1, LONGEST_DIFFERENCES.len()) - 1];
+        let is_a_difference = distance(&nearest.model, &self.model) <= longest;
         let finds_its_own = if self.asks_for_gradient() { serves(self) } else { is_a_difference };
         (gradient.is_some() || finds_its_own).then_some(Neighbours { base: *base, gradient })
     }
@@ -159,7 +163,7 @@ pub mod tests {
 
     #[test]
     fn a_small_simplex_and_a_repeated_point_find_no_gradient() {
-        let path = [START, START.map(|it| it * (1.0 + 5e-5)), START, stepped(START, 3, 0.005)];
+        let path = [START, START.map(|it| it * (1.0 + 1e-6)), START, stepped(START, 3, 0.005)];
         assert_eq!(ties(&path), [None; 4]);
     }
 
