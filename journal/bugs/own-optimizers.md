@@ -36,13 +36,14 @@ These are single runs with default settings and default differences, from (0.5, 
 | Optimizer | Sites | On logarithms | Within the bounds |
 |---|---|---|---|
 | L-BFGS-B | 2,000 | peak, 110; was 1.3 below | peak, 170; was 14 below, with the new bounds alone |
-| L-BFGS-B | 30,000 | peak, 100 | peak, to 0.001 after about 250 |
+| L-BFGS-B | 30,000 | peak, 100 | peak, 250 |
 | BFGS; CG | 2,000 | peak, 122; peak, 688, without success | |
 | SLSQP | 2,000 | peak, 257 | peak, 153 |
 | trust-constr | 2,000; 1,000 | peak, 305 | peak, 345 |
 | TNC | 2,000 | 0.002 below, without success | 4.6 below, without success |
 | R's `nlm`; `nlminb` | 2,000 | peak, 111; peak, 131 | |
 | R's `nlminb` | 30,000 | peak, 172, converged; it used to report false convergence | |
+| R's BFGS | 30,000 | peak, 292; it used to end in an error | |
 
 ## The bounds
 

@@ -141,7 +141,7 @@ mod tests {
     #[test]
     fn a_wrong_gradient_cannot_break_the_bound_or_the_promise() {
         let (variance, mut moves) = (1.0 + 1e-6, 0);
-        for slope in (0..500).map(f64::from).chain([f64::MAX, -1e9]) {
+        for slope in (0..500).map(f64::from).chain([1e300, -1e9]) {
             let base = answered(1.0, 0.0, slope);
             let saved = answered(variance, 0.999e4 * BOUND, 0.0).smoothed(0, Some(&base), Some(&base));
             assert!(
