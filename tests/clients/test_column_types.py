@@ -43,7 +43,7 @@ def written(table, day):
 
 
 def is_sunday(it):
-    return it.day.dt.dayofweek == 6
+    return it.day.dt.day_of_week == 6
 
 
 def is_ninth(it):
@@ -65,7 +65,7 @@ def is_named(it):
 # Each term has its true column, or some words of its refusal.
 IN_PYTHON = {
     "I(h * day.eq('2024-03-09'))": lambda it: it.h * is_ninth(it),
-    "I(day.dt.dayofweek == 6)": is_sunday,
+    "I(day.dt.day_of_week == 6)": is_sunday,
     "I(when >= '2024-03-09T12:00')": is_late,
     "I(local >= '2024-03-09 12:00')": is_late,
     "I(local >= '2024-03-09T02:00Z')": is_late,

@@ -94,7 +94,7 @@ stated_factor <- function(expression) {
 # A formula would take hours and days in UTC from moments that have no one clock.
 refuse_several_offsets <- function(column, name) {
   if (identical(zone_of(column), SEVERAL_OFFSETS)) {
-    advice <- 'give a frame whose times have their zone, make the term a column of its own, or take them as text with '
+    advice <- "give a frame whose times have their zone, make the term a column of its own, or take them as text with "
     advice <- paste0(advice, 'reading = list(dates = "none")')
     invalid("the times in `", name, "` have several offsets, so a formula cannot tell their time zone; ", advice)
   }

@@ -21,16 +21,16 @@ draw, findings = np.random.default_rng(0), Findings()
 table = survey(120).assign(state=["01", "06", "36", "48"] * 30, h=draw.random(120))
 table["day"] = pd.Timestamp("2024-03-01") + pd.to_timedelta(draw.integers(0, 20, 120), "D")
 table["when"] = (table.day + pd.to_timedelta(draw.integers(0, 24, 120), "h")).dt.tz_localize("UTC")
-table["value"] += 2 * (table.day.dt.dayofweek == 6)
+table["value"] += 2 * (table.day.dt.day_of_week == 6)
 IN_R = {
-    'I(weekdays(as.Date(day)) == "Sunday")': table.day.dt.dayofweek == 6,
+    'I(weekdays(as.Date(day)) == "Sunday")': table.day.dt.day_of_week == 6,
     'ifelse(day == as.Date("2024-03-09"), 0, h)': table.h * (table.day != "2024-03-09"),
     'as.numeric(as.POSIXct(when, tz = "UTC"))': (table.when - table.when[0]).dt.total_seconds(),
     'I(trimws(state) %in% c("06", "36"))': table.state.isin(["06", "36"]),
 }
 IN_PYTHON = {
     "I(h * day.ne('2024-03-09'))": table.h * (table.day != "2024-03-09"),
-    "I(day.astype('datetime64[ns]').dt.dayofweek == 6)": table.day.dt.dayofweek == 6,
+    "I(day.astype('datetime64[ns]').dt.day_of_week == 6)": table.day.dt.dayofweek == 6,
 }
 with node() as folder:
     table.to_parquet(folder / "data.parquet")
