@@ -528,7 +528,8 @@ class Model:
         """The cluster may give a fit effects, which the covariance does not describe if an earlier version saved it."""
         if "with_effects" not in self._spec.covariance:
             described = self.cluster.request("GET", f"/v1/covariances/{quote(self.covariance.name, safe='')}")
-            self._spec, self.covariance = replace(self._spec, covariance=described), Covariance(described)
+            self._spec = replace(self._spec, covariance=described)
+            self.covariance = Covariance(described, partial(bounds.by_name, self._data, self.transform))
 
     def predict(
         self,
