@@ -24,6 +24,7 @@ The details each answer a way in which a simpler rule would fail. Most were reas
 - **A move must be within the two answers' bounds.** Otherwise the prediction is worse than the answer, as it is where a small matrix is factored in double.
 - **Only a step along one or two axes, or of under 1e-7, causes a gradient.** A simplex moves along all axes, so it pays one read of the ledger for each point, and no more.
   The first limit was 1e-5, which was too wide. An ordinary Nelder-Mead search then had its last 5 points smoothed. One whose nugget went to zero had 417, and took 798 evaluations, against 492 with the noise and 680 in all double.
+  With 1e-7 the ordinary search has the bits that it had. The other still takes 741: its simplex collapses along all but the flat axis, and the noise used to end it early.
 - **A variance counts as at least 1% of all variances.** Otherwise a step of 1e-8 from a nugget of 0 or 1e-6 would not be near. The cost is that a scan of very small nuggets finds a gradient that it cannot use.
 - **The neighbours are saved with the request,** and the point waits for them as a batch's points wait for an anchor. So a batch has the bits of a loop, also after a loss. They are no part of the question, so a repeated idempotency key ignores them.
 - **A gradient that nobody asked for never costs an answer.** If the evaluation is then refused, or would not fit, it starts again without.
