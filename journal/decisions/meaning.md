@@ -39,7 +39,7 @@ Rows that a huge noise sets aside counted in a validation: an RMSE of 1.04 for 0
 `optimizer::scores::Tally` is now the only one, and `POST /v1/scores` feeds it rows as they arrive. JSON would not do, since a body may have only 475,000 numbers.
 It keeps sums for each binary exponent of the noise, as only all the rows tell where the cut is. Scores by group need a tally for each.
 
-The cut is the first gap of 100 times in the noise, beyond the variance of the values below it. `covariance::trust` was the first choice, but by its rule it compares every row with the least noisy twentieth.
+The cut is the first gap of 100 times in the noise, beyond the variance of the values below it. That alone would score rows whose huge noises rise in small steps, so 10,000 times that variance is a cut too. `covariance::trust` was the first choice, but by its rule it compares every row with the least noisy twentieth.
 Under noise that grows with the value, it would leave the highest sound rows unscored. The search for a shift keeps its own rule, since a change to that would change fits.
 
 Folds are still dealt by each client, as each follows its own seed. Python and R now need the cluster for scores; a Python validation keeps those that it has.

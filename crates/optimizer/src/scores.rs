@@ -10,7 +10,9 @@ use crate::chi_squared;
 
 /// Rows are set aside if their known noise is this many times the variance of all the less noisy rows.
 const GAP: f64 = 100.0;
-/// If those are fewer than one in this many, they may vary so little by chance, and the gap must be wider.
+/// Where the noise rises with no such gap, it is this many times more than the variance of their values alone.
+const GRADUAL: f64 = 100.0;
+/// If those rows are fewer than one in this many, they may vary so little by chance, and the gap must be wider.
 const FEW: f64 = 20.0;
 const WIDER_GAP: f64 = 1e6;
 
@@ -127,13 +129,16 @@ impl Tally {
         *bin = bin.joined(sums);
     }
 
-    /// Of the rows so far, but for those that are set aside: all from the first wide gap in the known noise upwards.
+    /// Of the rows so far, but for those that are set aside: all from the first noise that is far above the rows below it.
     pub fn scores(&self) -> Scores {
         let all: usize = self.bins.values().map(|bin| bin.rows).sum();
         let (mut sound, mut set_aside) = (Sums::default(), None);
         for &bin in self.bins.values() {
             let gap = if FEW * (sound.rows as f64) < all as f64 { WIDER_GAP } else { GAP };
-            let variance = sound.most_noise + sound.squares / sound.rows as f64;
+            let of_values = sound.squares / sound.rows as f64;
+            let most =
+                if of_values > 0.0 { GRADUAL * (sound.least_noise + of_values) } else { f64::INFINITY };
+            let variance = most.min(sound.most_noise + of_values);
             if sound.rows >= SHOW_SPREAD && variance > 0.0 && bin.least_noise > gap * variance {
                 set_aside = Some(RowsAside { rows: all - sound.rows, least_noise: bin.least_noise });
                 break;
@@ -164,12 +169,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_wide_gap_in_the_noise_sets_rows_aside() {
+    fn only_a_noise_far_above_what_the_other_rows_show_sets_rows_aside() {
         assert_eq!(set_aside(|row| if row < 5 { 1e3 * f64::from(row + 1) } else { 0.0 }), 5);
         assert_eq!(set_aside(|row| if row < 195 { 1e100 } else { 0.1 }), 195);
         assert_eq!(set_aside(|_| 1e6), 0);
         assert_eq!(set_aside(|row| if row < 50 { 20.0 } else { 1e-9 }), 0);
         assert_eq!(set_aside(|row| if row < 195 { 1e3 } else { 0.0 }), 0);
-        assert_eq!(set_aside(|row| 1.2_f64.powi(row - 100)), 0);
+        assert_eq!(set_aside(|row| 1.2_f64.powi(row - 100)), 50);
     }
 }

@@ -48,7 +48,7 @@ verbs <- list(
     groups <- if (length(o$group)) data[[o$group]][!is.na(data[[o$value]])]
     found <- cholla_validate(given(), o$folds, groups, o$blocks)
     rows <- as.list(found$rows)[intersect(c("mean", "variance", "fold"), names(found$rows))]
-    c(rows, as.list(found$scores[c("rmse", "mean_squared_z")]), list(columns = names(found$rows)))
+    c(rows, as.list(found$scores[c("rmse", "mean_squared_z")]), list(columns = names(found$rows), set_aside = sum(found$rows[["set_aside"]])))
   },
   fit = function() {
     found <- do.call(cholla, c(model, list(fixed = unlist(o$fixed), test = unlist(o$test))))

@@ -2,6 +2,7 @@
 
 import warnings
 
+import numpy as np
 import pandas as pd
 
 from . import Refusal
@@ -61,7 +62,7 @@ class Python:
         groups = o["group"] and call.data[o["group"]]
         found = model.validate(o["parameters"], o["folds"], groups=groups, blocks=o["blocks"], seed=o["seed"], progress=False)
         answer = {name: found.rows[name] for name in ("mean", "variance", "fold") if name in found.rows}
-        return answer | dict(found.scores()[["rmse", "mean_squared_z"]]) | {"columns": list(found.rows)}
+        return answer | dict(found.scores()[["rmse", "mean_squared_z"]]) | {"columns": list(found.rows), "set_aside": np.sum(found.rows.get("set_aside", 0))}
 
     def fit(self, model, call, o):
         found = model.fit(fixed=o["fixed"], test=o["test"], progress=False)

@@ -83,6 +83,7 @@ class Shell:
         rows = pd.read_csv(self.folder / "out.csv", float_precision="round_trip")
         answer = {name: rows[name] for name in ("mean", "variance", "fold") if name in rows}
         answer["columns"] = list(pd.read_csv(self.folder / "out.csv", header=None, nrows=1).iloc[0])
+        answer["set_aside"] = found.get("set_aside", {"rows": 0})["rows"]
         return found, answer | {name: found[name] for name in ("rmse", "mean_squared_z")}
 
     def fit(self, o):

@@ -50,8 +50,15 @@ class Folds(Question):
             yield from self.check_dealing(answer["fold"])
         expected = self.expected(answer["fold"]) if self.options["folds"] else self.solution.leave_one_out()
         yield from check_sites(answer, expected, self.solution.parameters["variance"], may_be_listed=bool(self.options["folds"]))
-        squares = (self.problem.data["value"].to_numpy() - answer["mean"]) ** 2
-        for name, score in ("rmse", np.sqrt(squares.mean())), ("mean_squared_z", np.mean(squares / answer["variance"])):
+        values = self.problem.data["value"].to_numpy()
+        noise = np.broadcast_to(self.problem.data.get("noise", 0), len(values))
+        scored, aside = np.split(np.argsort(noise), [len(values) - int(np.squeeze(answer["set_aside"]))])
+        if len(aside) and noise[aside].min() < 50 * np.var(values[scored]):
+            yield "a row with a modest noise is not scored"
+        if noise[scored].max() > 1e8 * np.var(values[scored]):
+            yield "a row with a huge noise is scored"
+        squares = ((values - answer["mean"]) ** 2)[scored]
+        for name, score in ("rmse", np.sqrt(squares.mean())), ("mean_squared_z", np.mean(squares / np.asarray(answer["variance"])[scored])):
             yield from beyond(f"{name} is not that of the rows", abs(answer[name] / score - 1), 1e-8)
 
     def compare(self, one, other):
