@@ -15,7 +15,7 @@ import psutil
 
 from . import demands, jobs, report, scheduler
 
-PARTS = ["lints", "rust", "pytest"]
+PARTS = ["lints", "rust", "simulator", "pytest"]
 
 
 def parse() -> tuple[argparse.Namespace, list[str]]:
@@ -36,6 +36,8 @@ def first_jobs(options: argparse.Namespace, for_pytest: list[str], scratch: Path
         "pytest": jobs.collect_pytests(for_pytest, scratch),
     }
     first = [jobs.lints()] if "lints" in parts else []
+    if "simulator" in parts:
+        first.append(jobs.build_simulator())
     if then := [job for part, job in later.items() if part in parts]:
         first.append(jobs.build_program(options.profile, then))
     return first

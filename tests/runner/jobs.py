@@ -1,4 +1,4 @@
-"""All that is checked: lints, Rust's tests, and pytest's tests of the built program."""
+"""All that is checked: lints, Rust's tests, the simulator's seeds, and pytest's tests of the built program."""
 
 import json
 import shutil
@@ -13,6 +13,8 @@ from .scheduler import Job
 ROOT = Path(__file__).resolve().parents[2]
 # A copy, because the test of the wheel builds in `target/release` while other tests start nodes.
 PROGRAM = ROOT / "target/tested/cholla"
+SIMULATOR = ROOT / "target/simulated/simulator/simulator"
+SEEDS, SEEDS_IN_A_JOB = 400, 40
 
 
 def cargo(*arguments: str) -> list[str]:
@@ -35,6 +37,15 @@ def build_rust_tests(profile: str, threads: int) -> Job:
                 yield Job(name, command, Path(built["manifest_path"]).parent)
 
     return Job("build Rust's tests", [*test, "--no-run", "--message-format=json-render-diagnostics"], ROOT, followers)
+
+
+def build_simulator() -> Job:
+    def followers(_output: str) -> Iterator[Job]:
+        for first in range(0, SEEDS, SEEDS_IN_A_JOB):
+            seeds = f"{first}..{first + SEEDS_IN_A_JOB}"
+            yield Job(f"scripts/simulate {seeds}", [str(SIMULATOR), seeds, "--jobs=2"], ROOT)
+
+    return Job("build the simulator", ["scripts/simulate", "--build"], ROOT, followers)
 
 
 def collect_pytests(arguments: list[str], scratch: Path) -> Job:

@@ -13,6 +13,8 @@ mod datasets;
 mod deletion;
 mod fits;
 mod forgetting;
+#[cfg(any(test, debug_assertions))]
+mod invariants;
 mod kept;
 mod keys;
 mod load;
@@ -180,6 +182,13 @@ impl State {
     /// Applies the command at `index` of the log, which the leader stamped `at`. The leader's own commands have no
     /// `ticket`, and nor has any of an earlier release.
     pub fn apply(&mut self, index: u64, at: Stamp, ticket: Option<Ticket>, command: Command) -> Outcome {
+        let outcome = self.apply_once(index, at, ticket, command);
+        #[cfg(any(test, debug_assertions))]
+        self.assert_invariants();
+        outcome
+    }
+
+    fn apply_once(&mut self, index: u64, at: Stamp, ticket: Option<Ticket>, command: Command) -> Outcome {
         self.index = index;
         let before = self.now;
         self.now = before.max(at);

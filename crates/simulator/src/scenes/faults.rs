@@ -1,0 +1,223 @@
+//! Faults that a cluster must outlive by itself.
+
+use rand::{random, random_range};
+
+use crate::world::{Node, OldFile, World, any, shuffled};
+
+/// Long enough for a silent voter to lose its seat.
+const SEAT_LOST: u64 = 25_000;
+
+/// Any faults of processes and links, and between two healings at most one of a disk or an address.
+pub fn random_faults(world: &mut World) {
+    world.found(any(&[3, 3, 4, 5, 6]));
+    for _ in 0..random_range(1..3) {
+        let victim = any(&world.members);
+        // Two voters outlive the loss of a disk only while a former voter keeps its log.
+        let is_disk_at_risk = world.snapshot_every > 32 || world.members.len() >= 5;
+        let mut old = is_disk_at_risk.then(|| world.copy_file(victim));
+        for _ in 0..random_range(3..10) {
+            match old.take_if(|_| rand::random_ratio(1, 5)) {
+                Some(old) => {
+                    if rand::random_ratio(1, 4) {
+                        world.readdress(victim)
+                    } else {
+                        spoil(world, victim, &old)
+                    }
+                    world.start(&[victim]);
+                }
+                None => disturb(world),
+            }
+            world.linger(any(&[1000, 6000, 25_000]));
+        }
+        world.heal();
+    }
+}
+
+/// A few faults of processes and links, amid whatever the cluster is doing.
+pub fn jostle(world: &mut World) {
+    for _ in 0..random_range(0..4) {
+        world.linger(6000);
+        disturb(world);
+    }
+    world.linger(10_000);
+}
+
+fn disturb(world: &mut World) {
+    let nodes = shuffled(&world.members);
+    let (node, some) = (nodes[0], &nodes[..random_range(1..nodes.len())]);
+    match random_range(0..13) {
+        0 | 1 => world.kill(&[node]),
+        2 => world.start(some),
+        3 => world.restart(&[node]),
+        4 => world.restart(some),
+        5 => world.restart(&nodes),
+        6 => world.isolate(some),
+        7 => world.cut(&[node], &nodes[1..=some.len()]),
+        8 => world.close_port(node),
+        9 => world.slow_down(node, any(&[200, 900, 3000])),
+        10 => world.mend_the_network(),
+        11 => world.upgrade(node),
+        _ => {
+            world.set_paused(node, true);
+            world.linger(10_000);
+            world.set_paused(node, false);
+        }
+    }
+}
+
+/// Stops the node, and gives it an empty or an old disk.
+fn spoil(world: &mut World, node: Node, old: &OldFile) {
+    if rand::random_ratio(1, 3) { world.wipe(node) } else { world.roll_back(node, old, random()) }
+}
+
+/// A bare majority acknowledges results. One of it then loses them, and returns beside the voters that never had them.
+pub fn stale_disk(world: &mut World) {
+    world.snapshot_every = 8192;
+    world.found(any(&[3, 3, 5]));
+    let voters = shuffled(&world.voters());
+    let (lagging, majority) = voters.split_at(voters.len() / 2);
+    let old = world.copy_file(majority[0]);
+    world.kill(lagging);
+    world.expect_work(&majority[..1]);
+    world.kill(majority);
+    spoil(world, majority[0], &old);
+    world.start(&[lagging, &majority[..1]].concat());
+    world.pass(random_range(6000..15_000));
+}
+
+/// One voter is an old copy, and another is empty. The third lags, or has moved, or both.
+pub fn two_bad_disks(world: &mut World) {
+    world.snapshot_every = 8192;
+    world.found(3);
+    let [copied, wiped, third] = shuffled(&world.members)[..] else { unreachable!() };
+    world.kill(&[third]);
+    world.pass(SEAT_LOST);
+    let old = world.copy_file(copied);
+    world.expect_work(&[copied]);
+    world.kill(&[copied, wiped]);
+    let sound = [copied, wiped].map(|node| world.copy_file(node));
+    world.roll_back(copied, &old, false);
+    world.wipe(wiped);
+    world.start(&[copied, wiped, third]);
+    world.pass(random_range(6000..15_000));
+    // The cluster must have waited, and goes on when the operator finds the right disks.
+    world.kill(&[copied, wiped, third]);
+    world.roll_back(copied, &sound[0], false);
+    world.roll_back(wiped, &sound[1], false);
+}
+
+/// One of three has lost its seat, and then one of the other two loses its disk.
+pub fn two_voters_and_a_wipe(world: &mut World) {
+    world.snapshot_every = 8192;
+    world.found(3);
+    let [absent, wiped, sound] = shuffled(&world.members)[..] else { unreachable!() };
+    world.kill(&[absent]);
+    world.pass(SEAT_LOST);
+    world.expect_work(&[wiped]);
+    if random() {
+        world.seeds = vec![wiped, sound];
+    }
+    world.wipe(wiped);
+    if random() {
+        world.restart(&[sound]);
+    }
+    jostle(world);
+}
+
+/// Nobody can call one voter. The others must work meanwhile, also after one of them restarts.
+pub fn closed_port(world: &mut World) {
+    world.found(any(&[3, 3, 5]));
+    let voters = world.voters();
+    let victim = voters[random_range(0..2)];
+    let others = world.members_but(&[victim]);
+    world.close_port(victim);
+    world.linger(5000);
+    if random() {
+        world.restart(&others[..1]);
+    } else {
+        world.restart(&others);
+    }
+    world.expect_work(&others);
+}
+
+/// All stop, and a voter returns at a new address. It may have the only copy of a result but one.
+pub fn move_during_a_stop(world: &mut World) {
+    world.found(any(&[3, 3, 4, 5]));
+    let voters = shuffled(&world.voters());
+    if random() {
+        world.kill(&voters[1..2]);
+        world.linger(3000);
+    }
+    world.kill(&world.running());
+    world.readdress(voters[0]);
+    jostle(world);
+}
+
+/// Fewer than half of the voters are lost at once, or cut off. The rest must work without them.
+pub fn lost_minority(world: &mut World) {
+    world.found(random_range(3..8));
+    let voters = if random() { world.voters() } else { shuffled(&world.voters()) };
+    let lost = &voters[..random_range(1..=voters.len() / 2)];
+    let rest = world.members_but(lost);
+    match random_range(0..3) {
+        0 => world.kill(lost),
+        1 => world.isolate(lost),
+        _ => world.cut(&rest, lost),
+    }
+    world.expect_work(&rest);
+    world.audit(rest[0]);
+}
+
+/// The leader's messages arrive, and nothing reaches it. The others must elect another.
+pub fn deaf_leader(world: &mut World) {
+    world.found(3);
+    let voters = world.voters();
+    world.cut(&voters[1..], &voters[..1]);
+    world.expect_work(&voters[1..]);
+}
+
+/// Two of five sleep while all five seats pass to others. They wake beside three empty nodes at the old addresses.
+pub fn suspended_voters(world: &mut World) {
+    world.found(5);
+    let first = shuffled(&world.members);
+    let (sleepers, leavers) = first.split_at(2);
+    let heirs = world.spares();
+    world.seeds = [leavers, &heirs].concat();
+    world.members.extend(&heirs);
+    // Otherwise they would find news of the new voters in their sockets.
+    world.isolate(sleepers);
+    sleepers.iter().for_each(|&node| world.set_paused(node, true));
+    world.start(&heirs);
+    world.expect_work(&heirs);
+    for &node in leavers {
+        world.retire(node);
+        world.wipe(node);
+    }
+    world.pass(SEAT_LOST);
+    world.expect_work(&heirs);
+    world.kill(&heirs);
+    world.mend_the_network();
+    sleepers.iter().for_each(|&node| world.set_paused(node, false));
+    world.start(leavers);
+    world.pass(random_range(10_000..20_000));
+}
+
+/// Each node in turn is upgraded, perhaps after leaving, and then perhaps with a new disk or address.
+pub fn rollout(world: &mut World) {
+    world.found(random_range(3..6));
+    let order = shuffled(&world.members);
+    let is_graceful = random();
+    for &node in &order {
+        if is_graceful {
+            world.retire(node);
+            match random_range(0..4) {
+                0 => world.wipe(node),
+                1 => world.readdress(node),
+                2 => world.restart(&[any(&world.members_but(&[node]))]),
+                _ => {}
+            }
+        }
+        world.upgrade(node);
+        world.wait_until_ready(node);
+    }
+}

@@ -1,0 +1,43 @@
+//! What befalls a cluster. A seed chooses the scene, and then its sizes, victims, orders and pauses.
+//!
+//! Faults at random seldom line up so as to need the gate or an objection, so most scenes are aimed at one rule. Each stays
+//! within what `docs/promises.md` and `docs/operations.md` promise, and the cluster is [healed](World::heal) after it.
+
+mod faults;
+mod recoveries;
+
+use crate::world::World;
+
+type Scene = (&'static str, fn(&mut World));
+
+macro_rules! scenes {
+    ($($module:ident::$scene:ident,)*) => { [$((stringify!($scene), $module::$scene)),*] };
+}
+
+/// A new scene takes the place of a `random_faults`, so that the other seeds keep theirs.
+const SCENES: [Scene; 20] = scenes![
+    faults::random_faults,
+    faults::random_faults,
+    faults::random_faults,
+    faults::random_faults,
+    faults::deaf_leader,
+    faults::stale_disk,
+    faults::two_bad_disks,
+    faults::two_voters_and_a_wipe,
+    faults::closed_port,
+    faults::move_during_a_stop,
+    faults::lost_minority,
+    faults::suspended_voters,
+    faults::rollout,
+    recoveries::restore,
+    recoveries::lost_majority,
+    recoveries::recovery_from_a_short_log,
+    recoveries::rival_recoveries,
+    recoveries::needless_recovery,
+    recoveries::lost_recovery,
+    recoveries::refused_recovery_of_a_working_cluster,
+];
+
+pub fn of(seed: u64) -> Scene {
+    SCENES[seed as usize % SCENES.len()]
+}

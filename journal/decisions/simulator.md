@@ -1,0 +1,77 @@
+# Ledgers under a seed
+
+> Real ledgers run on a simulated clock and network, in aimed scenes that a seed varies. It catches 17 old bugs, and found two new ones.
+
+## The problem
+
+`ledger` grew by 43% in one round of fixes, and in recovery each fix led to the next. Its faults could be tried only on real clocks, in scripted scenes of 10 to 140 s each.
+A failure seldom came twice.
+
+## The seam
+
+| What | How | In the shipped program |
+|---|---|---|
+| sockets | `transport/src/net`, chosen by `--cfg simulated` | the same calls as before |
+| threads | `ledger/src/threads.rs`, likewise; Clippy refuses Tokio's own | the same |
+| clocks, chance, the order of hash tables | the simulator's program defines `clock_gettime` and `getrandom` | nothing at all |
+| disks | real files in memory; each write first waits up to 15 ms, or now and then 300 | |
+
+openraft, rustls and redb run unchanged. Each node has a Tokio runtime with a paused clock, and all advance in steps of 10 ms on one thread. To kill a node is to drop its runtime.
+
+| Option | Verdict |
+|---|---|
+| A Cargo feature | Features are unified across a workspace, so `cargo test --workspace` could have given the program a simulated network. A compiler flag reaches no other build |
+| Tokio's `Instant` in place of the standard one | A first trial did so, in 18 files. `record` then needs Tokio, and any new import lets real time in |
+| turmoil 0.7 | That trial ran on it. It cannot pause a host, nor close a port to new connections only, which found a bug here. The network that replaced it has 200 lines |
+| madsim | Not tried. It needs patched dependencies |
+
+One seed in 23 is run twice, and must print the same, with a hash of all that was acknowledged and when.
+
+## What is checked
+
+Clients on every node make datasets, fits, evaluations and tokens, and revoke tokens. Each acknowledgement is a *fact*, which other clients keep putting to other nodes.
+After the faults, every node must acknowledge writes within 120 s, the voters must be whole again, and all facts are put once more.
+A recovery or a restore excuses only what its disk was not known to have, and issued tokens. It never excuses a revocation or a repeated id, but for the `seq` of a lost evaluation.
+
+`record` asserts its invariants after each command, there and in its own tests. A release does not, since one bad command would then stop every voter at every start.
+
+## Why scenes are aimed
+
+In the first trial, 161 seeds of random faults missed a gate that was weakened to a bare majority, and an aimed scene caught it in 16 of 16. So only one seed in five is random.
+The seed varies the sizes, victims, orders and pauses of the other sixteen scenes.
+
+Old bugs were put back one at a time, each by disabling its fix. The seeds are among CI's 400, of which a scene has 20.
+
+| Bug | Scene | Seeds that failed |
+|---|---|---|
+| [a bare majority passes the gate](stale-disks.md) | `stale_disk` | 2 of 6 |
+| [two-bad-disks](../bugs/two-bad-disks.md) | `two_bad_disks` | 6 of 6 |
+| [former-voters](../bugs/former-voters.md) | `suspended_voters` | 6 of 20 |
+| [retired-leader](../bugs/retired-leader.md) | `rollout` | 1 of 20 |
+| [two-voters-and-a-wiped-disk](../bugs/two-voters-and-a-wiped-disk.md) | `two_voters_and_a_wipe` | 6 of 6 |
+| [third-log-never-asked](../bugs/third-log-never-asked.md) | the same | 3 of 6 |
+| [voter-moved-during-a-stop](../bugs/voter-moved-during-a-stop.md) | `move_during_a_stop` | 4 of 6 |
+| [closed-port](../bugs/closed-port.md) | `closed_port` | 4 of 6, beside one that failed anyway |
+| [restart-beside-a-closed-port](../bugs/restart-beside-a-closed-port.md) | the same | likewise |
+| [recovery-from-a-lagging-disk](../bugs/recovery-from-a-lagging-disk.md) | `recovery_from_a_short_log` | 6 of 6 |
+| [objection-forgotten](../bugs/objection-forgotten.md) | the same | 8 of 20 |
+| [rival-recoveries](../bugs/rival-recoveries.md) | `lost_recovery` | 5 of 6 |
+| [wiped-voter-follows-a-refused-recovery](../bugs/wiped-voter-follows-a-refused-recovery.md) | `refused_recovery_of_a_working_cluster` | 8 of 20 |
+| [lagging-voter-follows-a-refused-recovery](../bugs/lagging-voter-follows-a-refused-recovery.md) | the same | 5 of 20 |
+| [repeated-ids](../bugs/repeated-ids.md) | `restore` | 6 of 6 |
+| [revoked-token](../bugs/revoked-token.md) | any; here `stale_disk` | 5 of 6 |
+| [a recovery revives a token](../bugs/history-goes-back.md) | `lost_majority` | 1 of 6; before its fix, 14 of all 400 |
+
+Three were missed at first, by six seeds each, and their scenes were aimed better. The lagging voter had more than the recovery, and so refused it. The recovered node seldom restarted while its objector was down.
+And the suspended voters found news of the new voters in their sockets. `retired-leader` is caught by luck, so a change of the code may lose it.
+
+The new bugs are [a deaf leader](../bugs/deaf-leader.md) and [a port that closes only to new connections](../bugs/port-closed-to-new-connections.md).
+
+## What is not simulated
+
+- **Two releases.** An upgrade is a restart under another build's name, with the same code. `scripts/test-upgrade` runs real ones.
+- **Torn, full and hung disks.** A killed node loses its queued writes, but its file is closed cleanly.
+- **The node:** its files, its HTTP and its runs. So clusters of one and receipts are not, either.
+- Wrong clocks, zones, bandwidth, and races between threads.
+
+Cost: a second build of `ledger` and what it needs, and about two seconds of a core for each seed.
