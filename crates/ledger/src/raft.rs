@@ -59,7 +59,8 @@ pub fn settings(config: &Config) -> openraft::Config {
         election_timeout_max: election_max,
         enable_pre_vote: Some(true),
         // A leader that can send but not hear must fall silent, or its followers never elect another.
-        quorum_loss_probe_interval: Some(2 * election_max),
+        // They need its lease, their own timeout, and then time to notice and to vote.
+        quorum_loss_probe_interval: Some(2 * election_max + timeout / 5),
         // The gate decides when this node may stand, and is what makes a shortened log safe.
         enable_elect: false,
         enable_leader_restore: Some(false),
