@@ -1,0 +1,17 @@
+# A leader whose port closed only to new connections kept its office
+
+> Heartbeats on old connections hid that no other call could reach it. Found by the simulator.
+
+**How it showed.** Seed 8 of [the simulator](../decisions/simulator.md). A follower's port was closed as a firewall does that tracks connections: those that existed went on. Then it was elected.
+For two minutes both other nodes had their heartbeats answered, and every request through them was `unavailable`. Nothing was lost.
+
+**Cause.** Each service has a connection of its own. Every node keeps the one for heartbeats open to every voter, and dials the one for calls only when it needs it.
+A leader [makes way](closed-port.md) when the voters' heartbeats do not arrive, and these did.
+
+**Fix.** A node that cannot connect to another for calls, for two failure timeouts, also ends its connection for heartbeats to it (`ledger/src/context.rs`). The old rule then applies.
+
+Sending calls on the heartbeats' connection was the other option. Long calls would delay heartbeats, and that leader could still take in no new node.
+
+**Test.** The scene `closed_port`. It has not been reproduced on real sockets.
+
+Cost: one look into a map for each call to the leader. Requests through other nodes fail for about a quarter of a minute before the lead moves.
