@@ -29,7 +29,8 @@ Where the ids are ahead of the clock, as after an earlier release's restore, the
 Amid an upgrade a leader skips only if a quorum can read the command, and no voter says that it cannot. Waiting for `AdoptFormat22` would not do: a new cluster that lacks one of its first voters has not adopted it.
 
 **An evaluation's `seq`** counts 0, 1, 2 by the interface, so it cannot skip. Python and R compared the parameters of an answer with those that they had sent, which two maps of one fit share, and the shell compared nothing.
-An evaluation now shows the `stamp` of its submission, and all three compare that.
+An unfinished evaluation now shows the `stamp` of its submission. All three send it when they wait, and the node compares it.
+At first every evaluation showed it, and the clients compared. The checker refused that: amid an upgrade, a saved result then looked different from node to node.
 
 ## Tokens
 

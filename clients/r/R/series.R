@@ -60,10 +60,9 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
       flying <- c(flying, index)
     }
     index <- flying[1]
-    evaluation <- request(cluster, "GET", paste0(paths[index], "?wait=1"))
+    evaluation <- request(cluster, "GET", paste0(paths[index], "?wait=1", sprintf("&stamp=%.0f", as.numeric(points[[index]]$stamp))))
     # Another process may have been given that seq.
-    is_another <- any(evaluation$stamp != points[[index]]$stamp) || !identical(evaluation$parameters, points[[index]]$parameters)
-    if (is_another) refuse("unavailable", WENT_BACK)
+    if (!identical(evaluation$parameters, points[[index]]$parameters)) refuse("unavailable", WENT_BACK)
     if (evaluation$state %in% c("saved", "failed")) {
       flying <- flying[-1]
       evaluations[[index]] <- evaluation

@@ -268,8 +268,14 @@ impl Client {
     }
 
     /// An evaluation, once it is final, or else after a second.
-    pub async fn await_evaluation(&mut self, fit: &str, seq: u64) -> Result<api::Evaluation, Error> {
-        self.get(&format!("/v1/fits/{fit}/evaluations/{seq}?wait=1")).await
+    pub async fn await_evaluation(
+        &mut self,
+        fit: &str,
+        seq: u64,
+        stamp: Option<u64>,
+    ) -> Result<api::Evaluation, Error> {
+        let stamp = stamp.map(|it| format!("&stamp={it}")).unwrap_or_default();
+        self.get(&format!("/v1/fits/{fit}/evaluations/{seq}?wait=1{stamp}")).await
     }
 
     /// The timeline of an evaluation that asked for one.

@@ -223,9 +223,9 @@ impl State {
 pub struct Evaluation {
     /// Its place in its fit, from 0.
     pub seq: u64,
-    /// Fixed at its submission. If the cluster loses an evaluation, as in a recovery, a later one gets its `seq` but not this.
-    #[serde(default)]
-    pub stamp: u64,
+    /// Until it is final: what tells it from a later evaluation that gets its `seq` because a recovery has lost this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<u64>,
     /// Where it stands.
     pub state: State,
     /// Its covariance, unless that is `matern`.

@@ -15,7 +15,7 @@ from contextlib import suppress
 
 import cholla
 import pandas as pd
-from _storage_nodes import Nodes
+from _storage_nodes import Nodes, patiently
 from samples import POINT, sites
 from verdict import verdict
 
@@ -69,7 +69,9 @@ def harm_after(fault, count=1):
             harm.append("deleting the old fit erased the new one")
         if fault != "an empty folder":
             again = nodes.request("POST", lasting, {"parameters": POINT})
-            if (again["seq"], again.get("stamp")) == (lost["seq"], lost.get("stamp")):
+            path = f"{lasting}/{lost['seq']}?wait=60&stamp="
+            assert nodes.request("GET", f"{path}{again['stamp']}")["state"] == "saved"
+            if getattr(patiently(lambda: nodes.request("GET", f"{path}{lost['stamp']}"), 30), "code", 0) != "not_found":
                 harm.append("an evaluation passes for a lost one")
         return harm
 

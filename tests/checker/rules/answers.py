@@ -20,6 +20,7 @@ RETRYABLE = {
     "not_found": False,
     "conflict": False,
     "over_quota": False,
+    "unauthorized": False,
     "unavailable": True,
 }
 

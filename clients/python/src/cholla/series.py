@@ -24,12 +24,6 @@ def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
     return tqdm(disable=None if show is None else not show, delay=0 if show else 1, leave=False, miniters=0, **options)
 
 
-def is_another(evaluation: Any, submitted: Any) -> bool:
-    """Whether the seq of a submitted evaluation now names another. Amid an upgrade, some nodes show no stamp."""
-    stamps = {it["stamp"] for it in (evaluation, submitted) if "stamp" in it}
-    return len(stamps) > 1 or evaluation["parameters"] != submitted["parameters"]
-
-
 class Series:
     def __init__(self, cluster: Cluster, dataset: str, loan: str | None = None) -> None:
         self._cluster = cluster
@@ -57,8 +51,9 @@ class Series:
                         submitted[path] = evaluation
                         flying.append((index, tries, path))
                     index, tries, path = flying[0]
-                    evaluation = self._cluster.request("GET", f"{path}?wait=1")
-                    if is_another(evaluation, submitted[path]):
+                    stamp = f"&stamp={submitted[path]['stamp']}" if "stamp" in submitted[path] else ""
+                    evaluation = self._cluster.request("GET", f"{path}?wait=1{stamp}")
+                    if evaluation["parameters"] != submitted[path]["parameters"]:
                         raise Unavailable(WENT_BACK)
                     if evaluation["state"] in FINAL:
                         flying.popleft()

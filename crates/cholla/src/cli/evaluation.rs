@@ -28,8 +28,6 @@ pub struct MethodOptions {
     #[arg(long, value_name = "B")]
     pub tile: Option<usize>,
 }
-const WENT_BACK: &str =
-    "the cluster was restored or recovered meanwhile, and has lost this evaluation; try again";
 
 /// An evaluation that a command has submitted, and what it takes to submit it again.
 pub struct Pending<'a> {
@@ -55,12 +53,7 @@ impl<'a> Pending<'a> {
             while !latest.state.is_final() {
                 progress::advance(bar, overall(latest.progress.unwrap_or(0.0)));
                 bar.set_message(progress::remark(&latest));
-                let stamp = latest.stamp;
-                latest = client.await_evaluation(fit, latest.seq).await?;
-                // Amid an upgrade, a node of the earlier release shows no stamp.
-                if latest.stamp != stamp && latest.stamp.min(stamp) > 0 {
-                    return Err(Error::new(api::Code::Unavailable, WENT_BACK));
-                }
+                latest = client.await_evaluation(fit, latest.seq, latest.stamp).await?;
             }
             match &latest.error {
                 Some(error) if error.retryable && resubmissions < RESUBMISSIONS => {

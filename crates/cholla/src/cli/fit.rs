@@ -229,7 +229,7 @@ pub async fn follow(client: &mut Client, id: &str) -> Result<Fit, Error> {
                 progress::advance(&bar, 0.0);
                 bar.set_prefix(format!("evaluation {}: ", ended + 1));
             }
-            let evaluation = client.await_evaluation(id, ended).await?;
+            let evaluation = client.await_evaluation(id, ended, None).await?;
             progress::advance(&bar, evaluation.progress.unwrap_or(0.0));
             bar.set_message(progress::remark(&evaluation));
         } else if let Some(what) = &fit.waiting_for {

@@ -138,6 +138,8 @@ pub fn pages(
 pub struct Wait {
     /// Seconds to wait for the evaluation to end, up to 300.
     wait: Option<f64>,
+    /// The `stamp` that its submission was answered with. An evaluation with another is `not_found`.
+    stamp: Option<u64>,
 }
 
 /// An evaluation, as soon as it has ended or the wait is over.
@@ -147,10 +149,15 @@ pub async fn follow_evaluation(
     app: App,
     Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
-    Query(Wait { wait }): Query<Wait>,
+    Query(Wait { wait, stamp }): Query<Wait>,
 ) -> Reply<Evaluation> {
     let (wait, _place) = app.wait(&caller, wait)?;
     let evaluation = app.ledger.evaluation(&caller, id, seq, wait).await?;
+    if stamp.is_some_and(|stamp| stamp != evaluation.submitted) {
+        let message =
+            "the cluster was restored or recovered meanwhile, and has lost this evaluation; submit it again";
+        return Err(Error::new(Code::NotFound, message));
+    }
     Ok(Json(with_progress(&app, evaluation).await?))
 }
 
@@ -220,7 +227,8 @@ fn listed(evaluation: &ledger::Evaluation) -> Evaluation {
 fn outline(evaluation: &ledger::Evaluation) -> Evaluation {
     Evaluation {
         seq: evaluation.seq,
-        stamp: evaluation.submitted,
+        // A final evaluation must look the same on the nodes of an earlier release.
+        stamp: (!evaluation.state.is_final()).then_some(evaluation.submitted),
         state: api::State::Queued,
         covariance: None,
         transform: None,
