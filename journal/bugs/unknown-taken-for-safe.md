@@ -17,6 +17,7 @@ With the new machines at new addresses, files are down to no copy even in the sm
 That leader counts a dead member's copies until it evicts it, so the node also calls every member. If some file has no copy at all, `replicated` stays false for good.
 The node then goes by what the cluster can lose, which leaves such files out, and also the parts of unfinished uploads.
 
+Ten rollouts of 600 datasets from the real 555d46dc, each at the same and at new addresses, then never had under two copies of a file.
 Under such a leader a node is thus ready at two copies of each file, where a later leader waits for the third. Its refusal then speaks of one file, however many there are.
 
 **Other unknowns.**
