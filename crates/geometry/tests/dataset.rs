@@ -159,9 +159,16 @@ impl geometry::Source for InParts {
     }
 }
 
+fn typed_form(source: &dyn geometry::Source) -> Option<Vec<u8>> {
+    let parse = |typing: &mut geometry::Typing<_>| {
+        Dataset::check_each(source, |_, cells, table| typing.add(table.header(), cells))
+    };
+    geometry::Typing::witnessed(source, Vec::new, parse).unwrap().1
+}
+
 #[test]
 fn typed_parts_give_the_same_numbers_and_refusals_as_one_text() {
-    use geometry::{MarkedSites, Marks, Typing};
+    use geometry::{MarkedSites, Marks};
     const HEADER: &str = "x,site,y,value,late,noise\n";
     let row = |nth: usize| {
         let (late, noise) =
@@ -169,11 +176,7 @@ fn typed_parts_give_the_same_numbers_and_refusals_as_one_text() {
         format!("{},s{},-0.0,{:e},{late},{noise}\n", nth as f64 / 7.0, nth % 5, (nth as f64).sqrt())
     };
     let file = |rows: std::ops::Range<usize>| HEADER.to_owned() + &String::from_iter(rows.map(row));
-    let typed = |text: &String| {
-        let mut typing = Typing::new(Vec::new());
-        Dataset::check_each(&text.as_bytes(), |_, cells, table| typing.add(table.header(), cells)).unwrap();
-        typing.finish()
-    };
+    let typed = |text: &String| typed_form(&text.as_bytes());
     for (thinning, has_typed) in [(1, [true; 3]), (3, [true; 3]), (3, [false, true, false]), (1, [false; 3])]
     {
         let texts = [0..1, 1..8_193, 8_193..30_000].map(file).into_iter().zip(has_typed);
@@ -219,5 +222,14 @@ fn a_bit_that_flips_while_a_file_is_read_changes_no_number() {
         let dataset = Dataset::read(std::sync::Arc::new(FlippedOnce { nth, readings: 0.into() })).unwrap();
         assert_eq!((dataset.sites().point(0), dataset.values()), ([1.0, 2.0, 0.0], &[3.0][..]));
         assert_eq!(dataset.columns(&["height".into()]), Ok(vec![vec![4.0]]));
+    }
+}
+
+/// The first two readings are those of the parse and its witness, in either order.
+#[test]
+fn a_bit_that_flips_while_a_typed_form_is_made_changes_no_number() {
+    let form = |nth| typed_form(&FlippedOnce { nth, readings: 0.into() }).expect("it has one");
+    for nth in [0, 1].repeat(20) {
+        assert_eq!(form(nth), form(usize::MAX));
     }
 }

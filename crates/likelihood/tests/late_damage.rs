@@ -362,9 +362,8 @@ fn in_a_gradients_partial_sums() {
     assert!(is_damaged(&verdict), "{verdict:?}");
 }
 
-/// Expected to fail: see `journal/bugs/flipped-bit-in-a-node.md`. The flip is in one task's own copy of `X`.
+/// The flip is in one task's own copy of `X`.
 #[test]
-#[should_panic = "the gradient is wrong"]
 fn while_a_term_of_a_gradient_is_made() {
     let request = Request { gradient: vec![0, 1, 2, 3], ..Request::at(Case::Medium.model()) };
     let (trial, problem, reads) = (Trial::on(2), problem(Case::Medium, 500), Reads::default());

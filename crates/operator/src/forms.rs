@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use check::{DerivativeSums, Sums};
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce};
-use graph::{Class, Stage, Summary};
+use graph::{Class, Seal, Stage, Summary};
 use problem::Ordered;
 use problem::setup::Setup;
 use ptg::{Form, Home};
@@ -21,8 +21,8 @@ pub(super) struct Forms {
 }
 
 impl TaskClass<2> for Forms {
-    /// A pair of spans. The last step has none.
-    type Task = Option<[usize; 2]>;
+    /// A pair of spans, and the seals of their parts of `X`. The last step has none.
+    type Task = Option<([usize; 2], [Seal; 2])>;
     type State = Sealed<Sums>;
 
     const CLASS: Class = Class::DerivativeForm;
@@ -51,8 +51,9 @@ impl TaskClass<2> for Forms {
         self.products.inputs(at, step)
     }
 
-    fn plan(&self, at: [usize; 2], step: usize, _: &[&Summary]) -> Plan<Self::Task> {
-        Plan::Run(self.products.pairs(at).nth(step))
+    fn plan(&self, at: [usize; 2], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let with_seals = |pair| (pair, [0, 1].map(|nth| Seal::of_last(&inputs[..=nth])));
+        Plan::Run(self.products.pairs(at).nth(step).map(with_seals))
     }
 
     fn bytes(&self, _: [usize; 2], _: Form<Precision>, _: &Summary) -> u64 {
@@ -61,7 +62,7 @@ impl TaskClass<2> for Forms {
 
     fn run(&self, _: &Node, _: [usize; 2], total: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
-            let Some(pair) = *step.task else {
+            let Some((pair, seals)) = *step.task else {
                 return announce(Summary::Sums(Arc::new(std::mem::take(total))));
             };
             let mut sums = DerivativeSums::default();
@@ -74,6 +75,7 @@ impl TaskClass<2> for Forms {
                     self.half_product(&entries, pair, step.operand(1)).whole(),
                 );
             }
+            (0..2).try_for_each(|nth| seals[nth].check(step.operand(nth)))?;
             total.change(|total| total.derivatives.add(&sums));
         }
         Ok(None)

@@ -1,5 +1,7 @@
 //! Measurements read from CSV. Every row is used, or the file is refused.
 
+mod witness;
+
 use std::sync::Arc;
 
 use tile::{Intact, Sealed};

@@ -1,10 +1,13 @@
-//! The *typed form* of a CSV file: the numbers in it, as doubles, so that its text is parsed only once.
+//! The *typed form* of a CSV file: the numbers in it, as doubles, so that evaluations need not parse its text.
 //!
 //! It has the header, and then groups of rows. A group has each column whose cells have all been finite numbers so far.
 //! Whatever else is asked of a file is read from its text: labels, and the words for a cell that is refused.
 //! The format is private to one build.
 
+use std::hash::Hasher;
 use std::io::{self, BufRead, Read};
+
+use twox_hash::XxHash3_64;
 
 use super::table::is_sampled;
 use super::{DataError, Domain, Source, Table};
@@ -21,12 +24,13 @@ pub struct Typing<W> {
     /// The group so far. Nothing for a column that has had a cell which is no number.
     columns: Vec<Option<Vec<u8>>>,
     rows: usize,
+    /// Of all that it has written.
+    checksum: XxHash3_64,
 }
 
 impl<W: io::Write> Typing<W> {
-    /// It is written to `out`.
-    pub fn new(out: W) -> Self {
-        Self { out: Some(out), columns: Vec::new(), rows: 0 }
+    pub(crate) fn new(out: W) -> Self {
+        Self { out: Some(out), columns: Vec::new(), rows: 0, checksum: XxHash3_64::new() }
     }
 
     /// The next row, with each cell that is a number.
@@ -50,10 +54,10 @@ impl<W: io::Write> Typing<W> {
         }
     }
 
-    /// Nothing if a write has failed.
-    pub fn finish(mut self) -> Option<W> {
+    /// With its checksum. Nothing if a write has failed.
+    pub(crate) fn finish(mut self) -> Option<(W, u64)> {
         self.end_group();
-        self.out
+        Some((self.out?, self.checksum.finish()))
     }
 
     fn end_group(&mut self) {
@@ -65,6 +69,8 @@ impl<W: io::Write> Typing<W> {
 
     fn write(&mut self, bytes: &[u8]) {
         self.out.take_if(|out| out.write_all(bytes).is_err());
+        // After the write, so that a bit cannot flip unseen between the two.
+        self.checksum.write(bytes);
     }
 }
 

@@ -77,12 +77,6 @@ impl io::Write for Bounded {
     }
 }
 
-impl Bounded {
-    pub fn finish(self) -> Verified {
-        self.draft.finish()
-    }
-}
-
 pub struct TypedForms {
     endpoint: Endpoint,
     files: Arc<Files>,
@@ -120,12 +114,19 @@ impl TypedForms {
         }
     }
 
-    /// For the typed form of a file, if that is worth having.
-    pub fn typing(&self, text: &Verified) -> Option<Typing<Bounded>> {
+    /// Runs `parse` on a file, with a [`Typing`] if its typed form is worth having. Returns its result, and that form. It blocks.
+    pub fn typing<T, E>(
+        &self,
+        text: &Verified,
+        mut parse: impl FnMut(Option<&mut Typing<Bounded>>) -> Result<T, E>,
+    ) -> Result<(T, Option<Verified>), E> {
         let size = text.content.size();
-        (size >= SHORTEST).then(|| {
-            Typing::new(Bounded { draft: self.files.disk().spare_draft(), room: MOST_GROWTH * size })
-        })
+        if size < SHORTEST {
+            return Ok((parse(None)?, None));
+        }
+        let out = || Bounded { draft: self.files.disk().spare_draft(), room: MOST_GROWTH * size };
+        let (found, form) = Typing::witnessed(text, out, |typing| parse(Some(typing)))?;
+        Ok((found, form.map(|it| it.draft.finish())))
     }
 
     /// Takes in the typed form of an upload.
@@ -228,10 +229,12 @@ impl TypedForms {
         let (_turn, this) = (self.parsers.acquire().await, self.clone());
         let parse = move || {
             let text = this.files.disk().read(&hash).ok_or_else(|| this.files.doubt(hash))?;
-            let Some(mut typing) = this.typing(&text) else { return Ok(None) };
-            let checked =
-                geometry::Dataset::check_each(&text, |_, cells, table| typing.add(table.header(), cells));
-            checked.map(|_| typing.finish().map(Bounded::finish)).map_err(drop)
+            let parse = |typing: Option<&mut Typing<Bounded>>| {
+                let Some(typing) = typing else { return Ok(()) };
+                geometry::Dataset::check_each(&text, |_, cells, table| typing.add(table.header(), cells))
+                    .map(drop)
+            };
+            this.typing(&text, parse).map(|it| it.1).map_err(drop)
         };
         let Some(typed) = interruptible(parse).await? else { return Ok(None) };
         tracing::info!(bytes = typed.content.size(), "parsed a file of a dataset");

@@ -244,11 +244,11 @@ impl Datasets {
         file: Verified,
         is_screened: bool,
     ) -> Result<(Checked, Doubts, Option<Verified>), api::Error> {
-        let (files, mut typing) = (self.files.clone(), self.forms.typing(&file));
+        let (files, forms) = (self.files.clone(), self.forms.clone());
         let check = move || {
-            let found =
-                check_rows(&file, is_screened, typing.as_mut()).map_err(|why| files.blame(&file, why))?;
-            Ok((found.0, found.1, typing.and_then(Typing::finish).map(Bounded::finish)))
+            let found = forms.typing(&file, |typing| check_rows(&file, is_screened, typing));
+            let ((checked, doubts), typed) = found.map_err(|why| files.blame(&file, why))?;
+            Ok((checked, doubts, typed))
         };
         self.in_turn(owner, check).await
     }
