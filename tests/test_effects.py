@@ -287,3 +287,16 @@ def test_the_gradient_by_a_huge_variance_of_effects_is_within_its_bound(cluster,
         assert abs(error) <= answer["gradient_error_bound"] + 1e-5 <= 0.01
         estimate = answer["information"]["effect_variance"]["effect_variance"]
         assert estimate == pytest.approx(information[-1, -1], rel=0.05)
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_a_site_keeps_its_effect_after_a_turn_of_the_longitude_and_a_near_miss_is_told(cluster, method):
+    dense, new, fields = case({"time", "sphere"}, MEAN, 0.5)
+
+    def predicted(sites):
+        return evaluate(cluster, dense, fields | METHODS[method] | {"predict": sites.to_dict("list")})["prediction"]
+
+    right, turned = predicted(new), predicted(new.assign(lon=new.lon - 360))
+    assert "warnings" not in turned
+    assert np.allclose(rows_of(cluster, turned), rows_of(cluster, right), rtol=1e-9, atol=0)
+    assert predicted(new.assign(lat=new.lat + 1e-5))["warnings"][0].startswith("6 of the new sites are all but at")

@@ -327,8 +327,14 @@ def test_a_station_is_known_again_after_rounding_and_a_near_miss_is_told(cluster
     found = evaluate(cluster, dense, fields | {"predict": gaps.assign(lon=gaps.lon + 360 - 360).to_dict("list")})
     assert_within_bounds(cluster, found["prediction"], means, np.diag(errors))
     assert (gaps.lon + 360 - 360 != gaps.lon).any() and "warnings" not in found["prediction"]
-    found = evaluate(cluster, dense, fields | {"predict": gaps.astype(np.float32).astype(float).to_dict("list")})
-    assert found["prediction"]["warnings"][0].startswith("6 of the new sites are all but at a station")
+    single = gaps.assign(lon=gaps.lon - 360).astype({"lon": np.float32, "lat": np.float32}).astype(float)
+    found = evaluate(cluster, dense, fields | {"predict": single.to_dict("list")})
+    assert found["prediction"]["warnings"][0].startswith("6 of the new sites are all but at a station, and count as")
+    assert_within_bounds(cluster, found["prediction"], means, np.diag(errors))
+    beside = gaps.assign(lat=gaps.lat + 1e-5)
+    found, (means, errors) = evaluate(cluster, dense, fields | {"predict": beside.to_dict("list")}), dense.krige(beside)
+    assert found["prediction"]["warnings"][0].startswith("6 of the new sites are all but at a station, yet count as")
+    assert_within_bounds(cluster, found["prediction"], means, np.diag(errors))
 
 
 @pytest.mark.parametrize("unit", [1e-9, 1e9])

@@ -141,3 +141,21 @@ def test_maps_and_rows_that_are_left_out_are_within_their_bounds(cluster):
 
 def test_a_small_map_is_answered_with_variances_that_are_close(cluster):
     assert max(excess_of_variances(cluster, seed) for seed in range(10)) < 3e-7
+
+
+def test_draws_leave_the_variances_as_close(cluster):
+    assert max(excess_of_variances(cluster, seed, draws=2) for seed in range(10)) < 3e-7
+
+
+def test_a_large_map_has_variances_that_are_close(cluster):
+    """The field has no memory here, so the stations of one time give the exact answer."""
+    rng = np.random.default_rng(0)
+    point = {"variance": 3, "range": 30, "smoothness": 2.5, "time_range": 1e-3, "nugget": 3e-8}
+    first, new = (pd.DataFrame(rng.random((count, 2)), columns=["x", "y"]) for count in (60, 4000))
+    first, new = (it.assign(time=0, day=0, kind=1, noise=0, value=np.sin(it.x / 30)) for it in (first, new))
+    rows = pd.concat([first.assign(time=time) for time in range(700)])
+    answer, found = maps.run(cluster, opened(cluster, rows), point, new, covariance="separable")
+    assert found is not None, answer["error"]
+    crossed = whitener(first, point) @ between(first, new[:50], point)
+    excess = exactly(found["variance"][:50]) - 3 + (crossed**2).sum(axis=0)
+    assert 0 <= excess.min() <= excess.max() < 1e-7

@@ -47,8 +47,27 @@ A small map whose variances are loose now takes every further attempt, and then 
 Most still warn, since their variances are next to zero. We did not refuse those, because their means are right. Cost: up to two more attempts, and some seconds that the forecast does not count.
 The tests are `test_a_small_map_is_answered_with_variances_that_are_close` and `numbers/a_map_of_a_smooth_panel_without_noise_is_refused`.
 
+## Draws, and large maps
+
+A map with draws got no filter in double-double, since its simulation is in double. A large map got neither that nor the route by each target's covariances, whose time grows with the rows times the targets.
+
+- **Draws** now take the third attempt too. The simulation is trusted only where it was before: the filter in double must pass the check beside it. Otherwise the draws are refused.
+- **The passes carry square roots** where a map is loose (`kalman/src/roots.rs`). The Gram matrices `Q` and `N` have entries of the size of the nugget's reciprocal, which cancel. Their roots are updated by reflections.
+  That costs about four times the cube of the state for each step, whatever the number of targets. It replaces the route by each target, and is as close: 5.03e-7 against 5.02e-7 below.
+
+Each figure is the largest excess of a variance, as a share of the field's:
+
+| | Before | Now |
+|---|---|---|
+| 20 panels of `test_smooth_panels.py` | 5.0e-7, with a median of 5.5e-9 | the same |
+| The same with draws | 7.6e-5, with a median of 2.0e-6; 5 refused | as without draws; none refused |
+| 4,000 new sites from 60 stations at 700 times, with a nugget of 1e-8 | 1.0e-4 | under 1e-8 |
+| The same with 1e-9 | 2.6e-8 | 2.3e-8 |
+| The same with 1e-11 | refused | 2.3e-7 |
+
+What is left is not rounding, but the worst case of the errors in a target's own covariances, which is added so that no variance is too small. It grows as the root of the rows over the nugget.
+
 ## Still open
 
-The pass backwards, a map's covariances and the simulation are in double. So the third attempt gives no gradient and no draws, and a map with draws is about as loose as it was.
-So is a large one, such as over 2,500 new sites from 100 stations at 300 times. Both can be refused from a nugget of about 1e-11 of the variance.
-`tests/bugs/numbers/draws_of_a_smooth_panel_leave_its_variances_far_too_large.py` is expected to fail.
+The pass backwards and the simulation are in double. So the third attempt gives no gradient and leaves no row out, and draws are refused where the filter in double fails.
+A panel whose roots would take over 1e12 flops, as with 500 stations at 2,000 times, keeps the quick passes and their warning.

@@ -100,6 +100,11 @@ impl Algorithm for ByFilter {
             let of_filter = if extended(job) == Extended::Product { 0.0 } else { size.pass() };
             flops += TWOFOLD_FLOPS * (4.0 * rows * state * vectors + of_filter);
             numbers += 4.0 * stations * state;
+            // Draws have the filter in double checked beside it.
+            if extended(job) == Extended::ProductAndFilter && draws > 0.0 {
+                flops += size.pass() + TWOFOLD_FLOPS * 4.0 * rows * state * vectors;
+                numbers += filter + rows * data;
+            }
         }
         numbers += targets * (6.0 + 2.0 * draws)
             + filter
@@ -140,10 +145,9 @@ impl Algorithm for ByFilter {
         ))
     }
 
-    /// The pass backwards and the simulation are in double, so they need a panel that the filter in double can factor.
+    /// The pass backwards is in double, so it needs a panel that the filter in double can factor.
     fn has_more_digits(&self, job @ Job { request, .. }: &Job) -> bool {
-        let is_plain =
-            request.gradient.is_empty() && request.draws.count == 0 && !request.places.are_left_out();
+        let is_plain = request.gradient.is_empty() && !request.places.are_left_out();
         match extended(job) {
             Extended::Nothing => request.model.family().expansions().is_some(),
             Extended::Product => is_plain && TWOFOLD_FLOPS * Size::of(job).pass() <= MOST_FLOPS,

@@ -108,9 +108,20 @@ impl Filtering {
             true => Gradient::default(),
             false => crate::gradient::of_checked(solved, (setup, order), (checked, setting)),
         };
+        if self.0.new.as_ref().is_some_and(|new| new.draws.count > 0) && !self.can_simulate(setting) {
+            return Err(Failure::TooSmooth);
+        }
         let prediction = Answers::made_twice(|| self.prediction(solved, checked))?;
         let is_intact = solved.filter.checksum() == sums.checksum && solved.solutions.is_intact();
         is_intact.then_some(Answers { gradient, prediction }).ok_or(Failure::Damaged)
+    }
+
+    /// Draws simulate the data in double. That is close enough if the filter in double passes the check.
+    fn can_simulate(&self, setting: &Setting) -> bool {
+        let Shared { setup, order, matrix, extended, .. } = &*self.0;
+        *extended != Extended::ProductAndFilter
+            || Solved::new((matrix, Extended::Product), setup, order)
+                .is_ok_and(|it| Checked::new(&it.sums, setting).suffices(setting))
     }
 
     fn prediction(&self, solved: &Solved, checked: &Checked) -> Result<Option<Prediction>, Failure> {

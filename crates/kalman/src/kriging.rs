@@ -23,7 +23,7 @@ pub const WAITING: usize = 1 << 22;
 const BATCH: usize = 256;
 
 pub struct Kriging<'a> {
-    filter: &'a Filter,
+    pub filter: &'a Filter,
     matrix: &'a Matrix,
     /// The targets.
     pub panel: &'a Arc<Sealed<Panel>>,
@@ -38,9 +38,9 @@ pub struct Kriging<'a> {
 }
 
 /// Where a visit of the targets is among the steps.
-struct Between {
+pub struct Between {
     /// The first step that is not earlier.
-    next: usize,
+    pub next: usize,
     from_past: Links,
     to_future: Links,
 }
@@ -95,7 +95,7 @@ impl<'a> Kriging<'a> {
     }
 
     /// For the targets with these places in their panel's order, a row of weights on the basis.
-    fn coefficients(&self, targets: Range<usize>) -> Rows {
+    pub fn coefficients(&self, targets: Range<usize>) -> Rows {
         geometry::checkpoint();
         let stations = &self.panel.station_of[targets];
         match &self.table {
@@ -104,7 +104,7 @@ impl<'a> Kriging<'a> {
         }
     }
 
-    fn between(&self, visit: &Visit) -> Between {
+    pub fn between(&self, visit: &Visit) -> Between {
         let (steps, own) = (&self.matrix.steps, Some(visit.moment));
         let next = steps.partition_point(|step| step.moment < visit.moment);
         Between {
@@ -171,28 +171,29 @@ impl<'a> Kriging<'a> {
         }
     }
 
-    /// The same as [`Self::explained`], from the covariances themselves.
-    pub fn explained_one_by_one(&self, at_once: usize) -> Vec<f64> {
-        let of_some = |targets: &[usize]| {
-            let whitened = self.filter.whiten(self.covariances(targets));
-            (0..targets.len()).map(move |nth| whitened.between(nth, &whitened, nth))
-        };
-        Vec::from_iter(0..self.panel.rows.len()).chunks(at_once).flat_map(of_some).collect()
+    /// The vectors of the state for a visit's targets, a column for each. If those are few, they are their own. Otherwise they are
+    /// the basis.
+    pub fn vectors(&self, visit: &Visit) -> (bool, Rows) {
+        let is_few = visit.rows.len() < self.basis.count();
+        let own = is_few.then(|| self.coefficients(visit.rows.clone()).times(&self.basis));
+        (is_few, own.as_ref().unwrap_or(&self.basis).transposed())
     }
 
     /// `|U'c|^2` for each target in its panel's order, where `c` is its covariances with the rows.
     pub fn explained(&self) -> Vec<f64> {
         let (matrix, mut explained) = (self.matrix, vec![0.0; self.panel.rows.len()]);
         let (mut past, mut visits) = (Past::new(self), self.panel.visits.iter().peekable());
+        // The products of the past's whitened covariances with each entry of the state.
+        let mut earlier = Rows::zeros(past.used(), past.used());
         while visits.peek().is_some() {
             let (mut waiting, mut numbers) = (Vec::new(), 0);
             while let Some(visit) = visits.next_if(|_| numbers < WAITING + matrix.rows() * matrix.state()) {
-                // A few targets are cheaper than the whole basis.
-                let is_few = visit.rows.len() < self.basis.count();
-                let own = is_few.then(|| self.coefficients(visit.rows.clone()).times(&self.basis));
-                let between = self.between(visit);
-                let [forms, surprises] =
-                    past.split(&between, own.as_ref().unwrap_or(&self.basis).transposed());
+                let (between, (is_few, vectors)) = (self.between(visit), self.vectors(visit));
+                let [seen, surprises] = past.split(&between, vectors, |links, whitened| {
+                    matrix.decay_both_ways(links, &mut earlier);
+                    earlier.add_gram(1.0, whitened);
+                });
+                let forms = seen.transposed_times(&earlier.times(&seen));
                 numbers += forms.entries().len() + surprises.entries().len();
                 waiting.push((visit, between.next, is_few, forms, surprises));
             }
@@ -222,39 +223,45 @@ impl<'a> Kriging<'a> {
 }
 
 /// The filter, run on the covariances that each entry of the state has with the rows so far.
-struct Past<'a> {
+pub struct Past<'a> {
     filter: &'a Filter,
     /// How many steps it has taken.
     taken: usize,
     /// The mean that it has made of each. The last blocks have no columns, if no target has a part in them.
     means: Rows,
-    /// The products of their whitened forms.
-    forms: Rows,
 }
 
 impl<'a> Past<'a> {
-    fn new(&Kriging { filter, matrix, ref shared, .. }: &Kriging<'a>) -> Self {
+    pub fn new(&Kriging { filter, matrix, ref shared, .. }: &Kriging<'a>) -> Self {
         let is_used = |pattern| pattern == Pattern::Field || shared.iter().any(|it| it.0 == pattern);
         let blocks =
             matrix.terms.iter().filter(|term| is_used(term.pattern)).map(|term| matrix.block_of(term));
         let used = matrix.block(blocks.max().expect("every model has a field")).end;
-        Self { filter, taken: 0, means: Rows::zeros(matrix.state(), used), forms: Rows::zeros(used, used) }
+        Self { filter, taken: 0, means: Rows::zeros(matrix.state(), used) }
     }
 
-    /// Goes on to a visit. For `vectors` of the state there, it gives the products of their whitened covariances with the
-    /// past, and the vectors that the future then sees: what the filter does not expect of them.
-    fn split(&mut self, between: &Between, mut vectors: Rows) -> [Rows; 2] {
-        let (matrix, used) = (&self.filter.matrix, self.forms.width());
+    /// How many entries of the state the targets have a part in.
+    pub fn used(&self) -> usize {
+        self.means.width()
+    }
+
+    /// Goes on to a visit, and gives `take` the links and the whitened covariances of each step on the way. For `vectors` of the
+    /// state there, it returns them as the last step sees them, and as the future does: what the filter does not expect of them.
+    pub fn split(
+        &mut self,
+        between: &Between,
+        mut vectors: Rows,
+        mut take: impl FnMut(&Links, &Rows),
+    ) -> [Rows; 2] {
+        let (matrix, used) = (&self.filter.matrix, self.used());
         for nth in std::mem::replace(&mut self.taken, between.next)..between.next {
             let step = &matrix.steps[nth];
             matrix.decay_both_ways(&step.links, &mut self.means);
-            matrix.decay_both_ways(&step.links, &mut self.forms);
             let mut values = Rows::zeros(step.rows.len(), used);
             for (row, station) in matrix.stations_at(&step.rows).enumerate() {
                 values[row][station..].iter_mut().step_by(matrix.stations()).for_each(|value| *value = 1.0);
             }
-            let whitened = self.filter.advance(nth, values.entries(), &mut self.means);
-            self.forms.add_gram(1.0, &whitened);
+            take(&step.links, &self.filter.advance(nth, values.entries(), &mut self.means));
         }
         let mut earlier = vectors.select(0..used);
         matrix.decay(&between.from_past, &mut earlier);
@@ -262,10 +269,10 @@ impl<'a> Past<'a> {
         matrix.decay(&between.from_past, &mut expected);
         add(vectors.entries_mut(), -1.0, expected.entries());
         matrix.decay(&between.to_future, &mut vectors);
-        [earlier.transposed_times(&self.forms.times(&earlier)), vectors]
+        [earlier, vectors]
     }
 }
 
-fn batches(rows: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
+pub fn batches(rows: &Range<usize>) -> impl Iterator<Item = Range<usize>> {
     rows.clone().step_by(BATCH).map(|first| first..rows.end.min(first + BATCH))
 }

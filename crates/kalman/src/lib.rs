@@ -18,6 +18,7 @@
 //! | `information` | Fisher's information, from probes                                      |
 //! | `gradient`    | the derivatives of the log-likelihood                                  |
 //! | `kriging`     | sums over the data for new sites at new times                          |
+//! | `roots`       | the same for the variances, with less rounding                         |
 //! | `map`         | predictions and draws from those                                       |
 //! | `left_out`    | predictions of a row, or of a whole site, from the others              |
 //! | `sample`      | an unchecked likelihood of a part of a panel, for a fit's start        |
@@ -37,6 +38,7 @@ mod map;
 mod matrix;
 mod precise;
 mod product;
+mod roots;
 mod sample;
 mod solved;
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use check::{Checked, Kriged};
-use covariance::Pattern;
 use covariance::simulate::{Located, PanelDraws, Room};
 use geometry::{Panel, Sites};
 use graph::{Failure, WORKSPACE_BYTES, note_scratch};
@@ -17,17 +16,15 @@ use tile::{Intact, Sealed};
 use crate::entries::EntryErrors;
 use crate::kriging::Kriging;
 use crate::precise::Extended;
+use crate::roots;
 use crate::solved::Solved;
 
 /// So many targets, evenly spread, are also worked out from their covariances with every row.
 pub const WITNESSES: usize = 32;
 /// The bounds take this many times the largest discrepancy at those.
 const MARGIN: f64 = 8.0;
-/// A map is small if its rows, times the entries of the state, times its targets and a share for the filter, are fewer than this.
-/// It then takes some seconds to work out every target from its covariances.
-const SMALL: f64 = 1e10;
-/// The filter in double-double takes as long as this many such targets, for each entry of the state.
-const FOR_FILTER: usize = 8;
+/// The passes by roots may take this many flops: a few minutes.
+const MOST_FOR_ROOTS: f64 = 1e12;
 const ROOM: Room = Room { bytes: WORKSPACE_BYTES as usize, before_taking: note_scratch };
 
 /// New sites, with what a map needs of them.
@@ -59,8 +56,8 @@ pub struct Map<'a> {
 enum Route {
     /// By two passes for all targets. Their rounding grows as the reciprocal of the noise.
     Passes,
-    /// From each target's own covariances. Their rounding grows only as the square root of that.
-    OneByOne,
+    /// By the same passes on [square roots](roots). Their rounding grows only as the square root of that.
+    Roots,
 }
 
 impl Map<'_> {
@@ -68,30 +65,22 @@ impl Map<'_> {
     pub fn prediction(&self) -> Result<Prediction, Failure> {
         let kriging = Kriging::new(&self.solved.filter, &self.new.panel, &self.new.sites);
         let mut prediction = self.best_estimates(&kriging)?;
-        let has_own_terms = self.solved.filter.matrix.terms.iter().any(|term| term.pattern != Pattern::Field);
-        if let (count @ 1.., true) = (self.new.panel.near_misses, has_own_terms) {
-            prediction.warnings.push(format!(
-                "{count} of the new sites are all but at a station, yet count as other sites, and so lack its level and \
-                 its drift; if they are that station, give them its coordinates to the last digit"
-            ));
-        }
         if self.new.draws.count > 0 {
             prediction.draws = self.draws(&kriging, &prediction.mean)?;
         }
         Ok(prediction)
     }
 
-    /// A small map takes more digits, and then the slower route, where rounding leaves its variances loose.
+    /// Where rounding leaves its variances loose, a map takes more digits, and then the slower route.
     fn best_estimates(&self, kriging: &Kriging) -> Result<Prediction, Failure> {
-        let (matrix, quick) = (&self.solved.filter.matrix, self.estimates(kriging, Route::Passes));
-        let vectors = self.new.panel.rows.len() + FOR_FILTER * matrix.state();
-        let is_small = (matrix.rows() * matrix.state()) as f64 * (vectors as f64) < SMALL;
-        if !is_small || quick.as_ref().is_ok_and(|it| it.warnings.is_empty()) {
+        let quick = self.estimates(kriging, Route::Passes);
+        let is_affordable = roots::flops(&self.solved.filter.matrix) <= MOST_FOR_ROOTS;
+        if !is_affordable || quick.as_ref().is_ok_and(|it| it.warnings.is_empty()) {
             quick
         } else if self.has_more_digits {
             Err(Failure::Unpredictable)
         } else {
-            self.estimates(kriging, Route::OneByOne).or(quick)
+            self.estimates(kriging, Route::Roots).or(quick)
         }
     }
 
@@ -100,14 +89,12 @@ impl Map<'_> {
         let (count, unit, sill) =
             (new.panel.rows.len(), setup.unit(), solved.filter.matrix.model.total_variance());
         let witnesses = Vec::from_iter((0..count).step_by(count.div_ceil(WITNESSES)));
-        // A multiple of the same covariances is rounded otherwise, so the witnesses can measure either route.
-        let (explained, multiple) = match route {
-            Route::Passes => (kriging.explained(), 1.0),
-            Route::OneByOne => (kriging.explained_one_by_one(WITNESSES), 3.0),
+        let explained = match route {
+            Route::Passes => kriging.explained(),
+            Route::Roots => roots::explained(kriging),
         };
-        let mut covariances = kriging.covariances(&witnesses);
+        let covariances = kriging.covariances(&witnesses);
         let direct = covariances.transposed_times(&solved.solutions);
-        scale(covariances.entries_mut(), multiple);
         let whitened = solved.filter.whiten(covariances);
 
         // Each target is judged in the unit of its pollutant.
@@ -136,8 +123,7 @@ impl Map<'_> {
             };
             let one = predict(products, explained[target]);
             if let Ok(nth) = witnesses.binary_search(&target) {
-                let again =
-                    predict(&direct[nth], whitened.between(nth, &whitened, nth) / (multiple * multiple));
+                let again = predict(&direct[nth], whitened.between(nth, &whitened, nth));
                 discrepancies[0] = discrepancies[0].max((again.mean - one.mean).abs());
                 discrepancies[1] = discrepancies[1].max((again.variance - one.variance).abs());
             }

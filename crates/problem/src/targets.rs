@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use covariance::Design;
 use covariance::simulate::MOST_SIMULATED;
-use geometry::{Columns, DataError, Dataset, MarkedSites, Panel, Sites};
+use geometry::{Columns, DataError, Dataset, MarkedSites, NearMisses, Panel, Sites};
 use tile::{Intact, Sealed};
 
 use crate::request::Request;
@@ -19,6 +19,8 @@ pub struct Targets {
     pub sites: Sites,
     /// Only for a model of panels.
     pub panel: Option<Arc<Sealed<Panel>>>,
+    /// Those that are all but at a station.
+    pub near_misses: NearMisses,
     /// See [`Design::extend`].
     trend: Sealed<Vec<Vec<f64>>>,
     /// The [level](Dataset::levels_of) of each, if the model has random effects.
@@ -43,7 +45,11 @@ impl Targets {
         if request.model.has(covariance::Extension::Bivariate) {
             marked = marked.with_pollutants(columns)?;
         }
-        Self::of_marked(dataset, design, (&marked, columns), request)
+        let (marked, near_misses) = match has_effects_of_sites(request) {
+            true => marked.matched_to(&dataset.marked()),
+            false => (marked, NearMisses::default()),
+        };
+        Ok(Self { near_misses, ..Self::of_marked(dataset, design, (&marked, columns), request)? })
     }
 
     /// The same for sites that are `marked` already, so that the `columns` only give their covariates.
@@ -68,7 +74,8 @@ impl Targets {
             return Err(DataError::TooLongToDraw);
         }
         let levels = if design.levels() > 0 { dataset.levels_of(marked) } else { Vec::new() };
-        Ok(Self { sites, panel, trend: design.extend(columns)?.into(), levels: levels.into() })
+        let (trend, levels) = (design.extend(columns)?.into(), levels.into());
+        Ok(Self { sites, panel, near_misses: NearMisses::default(), trend, levels })
     }
 
     /// What the data's vectors would be at a new site whose value is zero.
@@ -107,4 +114,11 @@ impl Targets {
         }
         firsts
     }
+}
+
+/// Whether a site of the data has something that a site beside it lacks. Otherwise a prediction is continuous in the coordinates,
+/// and the new sites stay exactly as they were given.
+fn has_effects_of_sites(Request { model, marks, .. }: &Request) -> bool {
+    let has = |name| model.value(name).is_some_and(|variance| variance > 0.0);
+    has("drift_variance") || has("effect_variance") && marks.effects.is_none()
 }

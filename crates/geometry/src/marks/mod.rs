@@ -8,6 +8,7 @@ mod centre;
 mod kinds;
 mod labels;
 mod levels;
+mod matching;
 mod metric;
 mod panel;
 mod repeats;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 pub use centre::Centre;
 pub use kinds::{MOST_KINDS, compare_kinds};
 pub use levels::Numbering;
+pub use matching::NearMisses;
 pub use metric::{Anisotropy, Metric};
 pub use panel::{Moment, Panel, Station, Visit};
 use serde::{Deserialize, Serialize};
@@ -100,8 +102,17 @@ impl MarkedSites {
     ) -> Result<Self, DataError> {
         let noise = marks.noise.as_ref().map(|name| column(name, variance)).transpose()?;
         let times = has_time.then(|| column(TIME, coordinate)).transpose()?;
+        let labels = |name: &String| {
+            let mut labels = Labels::default();
+            let read = || {
+                let numbers;
+                (numbers, labels) = labelled(open()?, name, marks.checks_labels)?;
+                Ok::<_, DataError>(numbers)
+            };
+            tile::made_twice(read).map(|numbers| (numbers, labels))
+        };
         let [replicates, groups, kinds] = [&marks.replicate, &marks.effects, &marks.nugget_by]
-            .map(|name| name.as_ref().map(|name| labelled(open()?, name, marks.checks_labels)).transpose());
+            .map(|name| name.as_ref().map(labels).transpose());
         let ranked = |((all, labels), name): ((_, _), &String)| Kinds::of(&labels, name).map(|it| (all, it));
         let kinds = kinds?.zip(marks.nugget_by.as_ref()).map(ranked).transpose()?;
         Ok(Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], kinds, marks.clone()))

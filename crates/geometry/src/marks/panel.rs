@@ -5,13 +5,6 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::{MarkedSites, Numbering};
-use crate::Sites;
-
-/// A new site is one of the data's if it is within this share of the largest coordinate, as after a turn of 360 degrees or a
-/// file with 15 digits.
-const SAME: f64 = 1e-13;
-/// It all but is, if it is within the first share of that coordinate, as in single precision, and the second of the diameter.
-const NEAR: [f64; 2] = [1e-6, 1e-4];
 
 /// Some rows in order of replicate and time, each with its station.
 #[derive(Clone, Debug, Serialize)]
@@ -24,8 +17,6 @@ pub struct Panel {
     pub station_of: Vec<u32>,
     /// The different pairs of a replicate and a time, in order.
     pub visits: Vec<Visit>,
-    /// Of new sites: how many rows are all but at a site of the data, and yet count as elsewhere.
-    pub near_misses: usize,
     /// Whether its stations have been [told apart by pollutant](Self::by_pollutant).
     pub has_pollutants: bool,
 }
@@ -74,7 +65,7 @@ impl Panel {
         Self::after(None, data)
     }
 
-    /// Of `new` sites, which were [marked](crate::Dataset::mark) for the `data`.
+    /// Of `new` sites, which were [marked](crate::Dataset::mark) for the `data` and [matched](MarkedSites::matched_to) with its sites.
     pub fn of_new_sites(data: &MarkedSites, new: &MarkedSites) -> Self {
         Self::after(Some(data), new)
     }
@@ -82,9 +73,7 @@ impl Panel {
     fn after(earlier: Option<&MarkedSites>, own: &MarkedSites) -> Self {
         let all = || earlier.into_iter().chain([own]).flat_map(|it| it.rows().map(move |row| (it, row)));
         let skipped = earlier.map_or(0, |it| it.sites.len());
-        let mut known = Numbering::of(all().map(|(it, row)| it.site(row))).of_row;
-        let mut sites = known.split_off(skipped);
-        let near_misses = earlier.map_or(0, |data| snap((&data.sites, &known), (&own.sites, &mut sites)));
+        let sites = Numbering::of(all().map(|(it, row)| it.site(row))).of_row.split_off(skipped);
         crate::checkpoint();
         let levels = match earlier.unwrap_or(own).groups {
             Some(_) => Numbering::of(all().map(|(it, row)| it.group(row))).of_row.split_off(skipped),
@@ -116,7 +105,7 @@ impl Panel {
             visits.push(Visit { moment: rows[0].0, rows: start..start + rows.len() });
         }
         let (station_of, rows) = keyed.into_iter().map(|(_, station, row)| (station, row)).unzip();
-        Self { stations, rows, station_of, visits, near_misses, has_pollutants: false }
+        Self { stations, rows, station_of, visits, has_pollutants: false }
     }
 
     /// The same with a station for each pollutant, which is the [kind](MarkedSites::kind) of these, its `rows`.
@@ -154,33 +143,6 @@ impl Panel {
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.stations) + 2 * size_of_val(&*self.rows) + size_of_val(&*self.visits)
     }
-}
-
-/// Gives each new site that only rounding tells from a known one the number of that. Returns how many others are very near one.
-fn snap((data, known): (&Sites, &[u32]), (new, numbers): (&Sites, &mut [u32])) -> usize {
-    let mut places = Vec::new();
-    for (point, &number) in data.points().zip(known) {
-        if number as usize == places.len() {
-            places.push((point, number));
-        }
-    }
-    let largest = places.iter().flat_map(|place| place.0).map(f64::abs).fold(0.0, f64::max);
-    let (same, near) = (SAME * largest, f64::min(NEAR[0] * largest, NEAR[1] * data.diameter()));
-    // Along a slanted line, so that no row of a grid has one key.
-    let (key, reach) = (|[x, y, z]: [f64; 3]| x + 0.618 * y + 0.382 * z, 2.0 * near.max(same));
-    places.sort_by(|a, b| key(a.0).total_cmp(&key(b.0)));
-    let mut misses = 0;
-    for (point, number) in new.points().zip(numbers).filter(|it| *it.1 as usize >= places.len()) {
-        let from = places.partition_point(|place| key(place.0) < key(point) - reach);
-        let candidates = places[from..].iter().take_while(|place| key(place.0) <= key(point) + reach);
-        let apart = |other: [f64; 3]| other.iter().zip(point).map(|(a, b)| (a - b).abs()).fold(0.0, f64::max);
-        match candidates.map(|&(other, its)| (apart(other), its)).min_by(|a, b| a.0.total_cmp(&b.0)) {
-            Some((gap, its)) if gap <= same => *number = its,
-            Some((gap, _)) if gap <= near => misses += 1,
-            _ => {}
-        }
-    }
-    misses
 }
 
 impl MarkedSites {
