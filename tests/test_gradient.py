@@ -67,7 +67,7 @@ def compare(cluster, make, seed, index, way=None):
     fields |= {"method": "multiscale" if way else "cholesky", "nodes": 1 + index % 3, "mean": mean, "gradient": True}
     answer = cluster.evaluate(fit, parameters, **fields, product="far_field" if way >= 2 else None)
     if answer["state"] != "saved":
-        # Only the last resort, double-double, has no gradient.
+        # The last resort, double-double, gives a gradient only for few rows.
         assert answer["error"]["code"] in ("inaccurate", "not_positive_definite"), f"{case}: {answer['error']}"
         print("refused", case)
         return None

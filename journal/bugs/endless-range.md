@@ -1,4 +1,4 @@
-# A fit of a strong trend does not converge (open)
+# A fit of a strong trend did not converge
 
 **How it shows.** About one in a hundred [drawn fits](../runs/fits-checked.md) ends unconverged, such as 7006:687, and 7007:112, 138, 152 and 174. Each has a strong trend that is not in its mean, and most are by REML.
 They say that the peak may lie beyond a refused point, so no answer is wrong. Found by those checks.
@@ -21,8 +21,20 @@ So up to 2,000 sites, a climb that was refused a point took its gradient from va
 But independent testing found fits of 30 and 60 sites that said `converged` 37 and 49 below points that the exact likelihood reaches. A tenth of the nugget alone gained 11 and 23. The old information was handed on for ever,
 while the nugget's axis was rescaled at each point, so the climb foresaw no gain. That is worse than an honest "not converged". What is left to try is a curvature from second differences, or a gradient in double-double.
 
-**What to do.** Put the trend in the mean, or fix the range.
+**Fix: a gradient in double-double** (`extended/src/derivatives.rs`), for up to 2,000 rows. No family states its derivatives to 30 digits, and none needs to: differences of its entries have digits to spare.
+Each derivative is whitened by the factor in double-double, and after that nothing cancels. That gives the gradient and the exact information at every point, so no stale curvature is handed on, as it was in the climb by differences.
+The policy did not change. Double-double merely accepts such a request now, so a user's own request for a gradient gets it too.
 
-**Tests.** In `tests/bugs/fits`, `a_strong_trend_keeps_reml_from_converging.py` is expected to fail, and `a_climb_by_differences_converges_on_a_slope.py` passes.
+A first version took one central difference, with a step of 6e-5. Under REML, at a range of 4,000 widths, it was off by 0.03 standard errors against 60 digits, since the variance and the range all but cancel there.
+Two differences with steps of 2e-4 and 5e-4 cancel that error of second order.
 
-Cost: such a fit takes up to three times as many evaluations before it gives up.
+RESULTS
+
+Refusing such a fit was the other option. It would have thrown away estimates that are within 0.2 of the best, and that map as well.
+
+**Left.** Over 2,000 rows, or with a free `shift`, the wall is where it was. And double-double has a wall of its own: a plane whose noise is 1e-9 of its values ends unconverged, and says so.
+Put the trend in the mean, or fix the range.
+
+**Tests.** `test_precise_gradient.py`, against 60 digits. In `tests/bugs/fits`, `a_strong_trend_keeps_reml_from_converging.py` and `a_climb_by_differences_converges_on_a_slope.py`.
+
+Cost: the work is dense and takes one core, about `n^3` operations in double-double for each parameter. It is done only where the request was refused before.

@@ -29,6 +29,6 @@ Whole fits from such starts show that little is left: of five that rose, four ga
 But in the open case the exact climb found 0.43 of the 0.45 and then stalled, after 27 evaluations. The peak is about 1e-5 radians wide there, and lies aslant both axes of the search, whose differences take steps of 1e-4.
 That was taken out too. It would likely need an axis for the angle alone, and standard errors, tests and intervals on such a space.
 
-**Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. `the_bound_on_the_ratio_hides_a_higher_peak` is expected to fail.
+**Tests.** `a_narrow_peak_hides_a_higher_one` and `a_narrow_peak_in_the_angle_is_missed` in `tests/bugs/fits`. No bound has the highest of these peaks, so [the manual](../../docs/models.md#which-peak-a-fit-finds) states that as a limit, and `the_bound_on_the_ratio_hides_a_higher_peak` asserts that the fit says so.
 
 Cost: those fits took about 60% longer. More of them now report a tiny ratio, with its warning, since that is where their likelihood is highest.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use check::Checked;
+use covariance::Role;
 use method::{Algorithm, Budget, CheckOrder, Factor, Ingredients, Job, Layout, Predicts, Workload};
 use problem::request::{Method, Request};
 use tiled::forecast::Cost;
 use tiled::{Arithmetic, Machine, Tiling, grid};
 
-use super::{BLOCK, Extended, rows};
+use super::{BLOCK, Extended, derivatives, rows};
 
 /// At this size an attempt takes about a minute of one core, and the factor 800 MB.
 const MOST_SITES: usize = 10_000;
@@ -21,12 +22,13 @@ const FLOPS_AN_ENTRY: f64 = 4_000.0;
 pub struct InDoubleDouble;
 
 impl Algorithm for InDoubleDouble {
-    /// It needs the family's precise entries, and has no gradient and no map.
+    /// It needs the family's precise entries, and has no map. Only a small matrix gets a gradient, and not by a shift.
     fn accepts(&self, request: &Request, sites: usize) -> bool {
         let is_a_map = !request.predicts_little() && request.targets(1) > 0;
+        let is_by_shift = request.gradient.iter().any(|&index| request.model.role(index) == Role::Shift);
         request.model.family().expansions().is_some()
             && sites <= MOST_SITES
-            && request.gradient.is_empty()
+            && (request.gradient.is_empty() || sites <= derivatives::MOST_ROWS && !is_by_shift)
             && !is_a_map
     }
 
@@ -58,8 +60,14 @@ impl Algorithm for InDoubleDouble {
         cost(&tiling(job), workload.machine, workload.vectors, workload.new_sites)
     }
 
-    fn with_gradient(&self, _: &Job, _: &Workload, cost: Cost) -> Cost {
-        cost
+    fn with_gradient(&self, job: &Job, workload: &Workload, cost: Cost) -> Cost {
+        let (n, parameters) = (job.sites as f64, job.request.gradient.len());
+        let flops = (parameters + 1) as f64 * n * n * (FLOPS_A_TERM * n + 2.0 * FLOPS_AN_ENTRY);
+        Cost {
+            seconds: cost.seconds + flops / workload.machine.flops,
+            bytes_per_node: cost.bytes_per_node + derivatives::bytes(job.sites, parameters) as f64,
+            ..cost
+        }
     }
 
     fn describe(&self, _: &Job) -> &'static str {

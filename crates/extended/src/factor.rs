@@ -9,7 +9,7 @@ use super::rows::{self, Rows, View};
 use super::{BLOCK, Extended};
 
 /// A squared pivot that is no larger than this is lost in the error of the entries.
-const LEAST_PIVOT: f64 = 1e-24;
+pub(super) const LEAST_PIVOT: f64 = 1e-24;
 
 pub(super) struct Blocks(pub Extended);
 

@@ -13,6 +13,7 @@
 
 mod algorithm;
 mod check;
+pub mod derivatives;
 mod factor;
 mod kriging;
 mod rows;

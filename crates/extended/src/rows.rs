@@ -45,6 +45,7 @@ impl Rows {
     /// One step of `self <- self inv(L)'`: solves for these `columns`, whose rows of `L` are `block`.
     pub fn solve_forward(&mut self, columns: Range<usize>, block: View) {
         for (first, l) in columns.step_by(PANEL).zip(block.panels()) {
+            geometry::checkpoint();
             self.panels_mut().for_each(|panel| solve_panel(panel, first, l));
         }
     }

@@ -3,10 +3,24 @@
 1503f7b6 said that these fits had not converged. A right program reaches the peak, or says that it has not.
 """
 
+import mpmath
 import numpy as np
 import pandas as pd
-from _numerics_common import evaluate, fitted, one_node
+from _numerics_common import fitted, one_node
+from test_precise_gradient import matrix
 from verdict import verdict
+
+
+def loglik(table, point):
+    """Less its constant, to 50 digits. The program may refuse such a point, since it cannot vouch for eight."""
+    with mpmath.workdps(50):
+        sigma = matrix(table.assign(group=0, noise=0), {name: mpmath.mpf(it) for name, it in point.items()}, {})
+        lower, white = mpmath.cholesky(sigma), []
+        for row, value in enumerate(table.value):
+            white.append((np.array([1, value]) - sum(it * lower[row, c] for c, it in enumerate(white))) / lower[row, row])
+        ones, values = np.array(white).T
+        quadratic = values @ values - (ones @ values) ** 2 / (ones @ ones)
+        return float(-quadratic / 2 - sum(mpmath.log(lower[row, row]) for row in range(len(table))))
 
 
 def gain(seed, noise, **fixed):
@@ -19,7 +33,7 @@ def gain(seed, noise, **fixed):
     if not fit["converged"]:
         return 0
     beside = fit["parameters"] | {"nugget": fit["parameters"]["nugget"] / 10}
-    return evaluate(cluster, table, beside, mean={})["loglik"] - fit["loglik"]
+    return loglik(table, beside) - loglik(table, fit["parameters"])
 
 
 with one_node() as cluster:

@@ -1,6 +1,6 @@
 """An anisotropic fit of 100 nearly uncorrelated sites ends on the bound of the ratio, and the likelihood is higher beyond it.
 
-The fit says that it is on that bound. The peak is one of chance. A right program would have no higher point close by.
+The peak is one of chance, and no bound has the highest of those (models.md). A right program says that it ended on the bound.
 """
 
 import numpy as np
@@ -16,4 +16,6 @@ with fitter() as program:
     estimate = {name: value for name, value in fit["parameters"].items() if name != "smoothness"}
     wider = program.fit(table, **options, start=estimate | {"ratio": estimate["ratio"] / 10, "range": 10 * estimate["range"]})
 gain = wider["loglik"] - fit["loglik"]
-verdict(fit["converged"] and gain > 0.1, f"a ratio of {wider['parameters']['ratio']:.2g} is {gain:.2f} higher than one of {estimate['ratio']:.2g}")
+said = " ".join(fit.get("warnings", []))
+is_told = "the ratio is at" in said and "may not be the highest" in said
+verdict(gain > 0.1 and not is_told, f"a ratio of {wider['parameters']['ratio']:.2g} is {gain:.2f} higher than one of {estimate['ratio']:.2g}; it said: {said}")
