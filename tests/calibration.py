@@ -212,6 +212,11 @@ class Sensors:
     mountains: int = 0
     """So many of the first sensors stand far above the others. The height is then in the mean."""
     is_fitted: bool = False
+    heights: tuple = ()
+    """Those of the mountains, unless they are drawn. The other sensors are then up to 300 m high."""
+    is_curved: bool = False
+    """Whether the mean is quadratic in the coordinates."""
+    covariance: str = "network"
 
 
 SENSORS = {
@@ -219,6 +224,12 @@ SENSORS = {
     "1_of_3_mountains_fitted": Sensors(20, 1, mountains=3, is_fitted=True),
     **{f"2_of_14_by_{shift}_fitted": Sensors(14, 2, shift, is_fitted=True) for shift in (60, 100, 1000)},
     "0_of_14_fitted": Sensors(14, 0, is_fitted=True),
+    **{f"{faulty}_above_a_hill": Sensors(20, faulty, mountains=2, heights=(2500, 600)) for faulty in (0, 1)},
+    "1_below_a_mountain": Sensors(20, 1, mountains=2, heights=(600, 2500)),
+    "1_above_a_hill_spacetime": Sensors(20, 1, mountains=2, heights=(2500, 600), covariance="spacetime"),
+    **{f"{faulty}_of_24_curved": Sensors(24, faulty, is_curved=True) for faulty in (0, 3, 5)},
+    "3_of_24_curved_by_40": Sensors(24, 3, 40, is_curved=True),
+    "3_of_24_flat": Sensors(24, 3),
 }
 
 
@@ -228,6 +239,14 @@ def sensors(cluster, rng, scene):
     truth |= {"drift_variance": 5, "drift_range": 10, "effect_variance": 6}
     table, options = drawn(rng, Scene(truth, "", {"covariance": "network"}, scene.count, 30))
     heights = np.r_[rng.uniform(1000, 2500, scene.mountains), rng.uniform(0, 50, scene.count - scene.mountains)]
+    if scene.heights:
+        heights = np.r_[scene.heights, 6 * heights[scene.mountains :]]
+    if scene.is_curved:
+        terms = {"east": table.x, "north": table.y, "xx": table.x**2, "xy": table.x * table.y, "yy": table.y**2}
+        table, options["mean"] = table.assign(**terms), {"covariates": list(terms)}
+    if scene.covariance == "spacetime":
+        options["covariance"], truth["effect_variance"] = "spacetime", 12
+        truth = {name: value for name, value in truth.items() if not name.startswith(("static", "drift"))}
     if scene.mountains:
         table["height"], options["mean"] = heights[table.group], {"covariates": ["height"]}
         table["value"] += 0.05 * table.height
@@ -237,11 +256,12 @@ def sensors(cluster, rng, scene):
     evaluation, found = maps.run(cluster, fit, point, screen=4, **options)
     cluster.request("DELETE", f"/v1/fits/{fit}")
     shares = (found["flagged"].to_numpy() > 0).reshape(scene.count, -1).mean(axis=1)
-    is_unjust = any(shares[scene.faulty :] > 0.1)
+    is_unjust, warns = any(shares[scene.faulty :] > 0.1), "warnings" in evaluation["prediction"]
     return {
         "faulty_missed": any(shares[: scene.faulty] < 0.9),
         "sound_flagged": is_unjust,
-        "and_no_warning": is_unjust and "warnings" not in evaluation["prediction"],
+        "and_no_warning": is_unjust and not warns,
+        "warned": warns,
     }
 
 

@@ -39,3 +39,9 @@ def test_a_faulty_mountain_station_is_not_taken_for_the_two_sound_ones(cluster):
 def test_a_screening_warns_if_either_of_two_stations_may_be_the_faulty_one(cluster):
     found = totals(cluster, "sensors", "1_of_2_mountains", range(12))
     assert found["and_no_warning"] == 0 < found["sound_flagged"], found
+
+
+@pytest.mark.parametrize("scene", ["1_above_a_hill", "1_below_a_mountain", "1_above_a_hill_spacetime", "5_of_24_curved"])
+def test_sensors_that_the_mean_ties_together_are_judged_together(cluster, scene):
+    found = totals(cluster, "sensors", scene, range(8))
+    assert found["faulty_missed"] == found["sound_flagged"] == 0, found

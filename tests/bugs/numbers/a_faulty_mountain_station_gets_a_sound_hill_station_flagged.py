@@ -41,6 +41,6 @@ with node():
         table["value"] += 200 * (table.height == 2500)
         (stations, said), margin = screened(table), misfit(table, 1) - misfit(table, 0)
         print(seed, stations, round(margin, 1), said)
-        if stations != [0] and not said and margin > 10:
+        if stations != [0] and margin > 10:
             wrong.append(seed)
-verdict(bool(wrong), f"in {len(wrong)} of 12 networks the faulty station is not the one flagged, and nothing warns")
+verdict(bool(wrong), f"in {len(wrong)} of 12 networks the faulty station is not the one flagged")

@@ -9,11 +9,12 @@ use itertools::{Itertools, izip};
 use super::series::Series;
 use super::shifts::{self, Shifted};
 use super::stretches::{self, LONGEST, Mode};
+use super::subsets::UNDETERMINED;
 use super::{Screening, Suspect, TRIALS, misfits};
 use crate::Prediction;
 
 /// There are many more stretches than rows, so their limit is this many times as high.
-const FOR_STRETCHES: f64 = 1.5;
+pub const FOR_STRETCHES: f64 = 1.5;
 /// A long stretch reaches an end of its sensor's rows, or lies between two of so many largest jumps in them.
 const JUMPS: usize = 8;
 
@@ -56,6 +57,8 @@ pub struct Evidence<'a> {
     misfits: Vec<f64>,
     /// At each place, the variance for its sensor's rows up to there, and from there on.
     ends: Vec<[f64; 2]>,
+    /// The variance for each whole sensor that the [joint test](super::joint) has measured.
+    exact: HashMap<usize, f64>,
     /// The misfit of each sensor as a whole. Without one, only its short stretches are tested.
     pub wholes: Vec<Option<f64>>,
     /// The variance of each stretch that has a shift, or has just had one.
@@ -71,16 +74,13 @@ impl<'a> Evidence<'a> {
         left_out: &Prediction,
         so_far: &Screening,
     ) -> Self {
-        let entry = |&row: &usize| match left_out.variance[row].recip() {
-            0.0 => [0.0; 2],
-            precision => [(model.to_gaussian(values[row]) - left_out.mean[row]) * precision, precision],
-        };
         let modes = stretches::modes(series, model);
         let evidence = Self {
             series,
             ends: (0..modes.len()).flat_map(|it| stretches::of_ends(series, (it, &modes[it]))).collect(),
             modes,
-            entries: series.rows.iter().map(entry).collect(),
+            entries: entries(series, (values, model), left_out),
+            exact: so_far.joint.variances().collect(),
             misfits: Vec::new(),
             wholes: Vec::new(),
             of_known: HashMap::new(),
@@ -141,8 +141,23 @@ impl<'a> Evidence<'a> {
     pub fn of_long(&self, sensor: usize, places: &Range<usize>) -> Option<f64> {
         let own = &self.series.sensors[sensor];
         let is_long = places.len() > LONGEST || places == own && own.len() > 1;
+        if let Some(exact) = self.exact_variance(sensor, places).filter(|_| is_long) {
+            return Some(exact);
+        }
         // This takes the sums before the stretch and after it to be uncorrelated.
         is_long.then(|| self.ends[places.start][1] + self.ends[places.end - 1][0] - self.ends[own.start][1])
+    }
+
+    /// Nothing unless these are all the places of a sensor that has been measured, and that has no term of its own in the mean.
+    fn exact_variance(&self, sensor: usize, places: &Range<usize>) -> Option<f64> {
+        let exact = self.exact.get(&sensor).filter(|_| *places == self.series.sensors[sensor]);
+        exact.copied().filter(|&it| it > UNDETERMINED * self.rough_variance(sensor))
+    }
+
+    /// For a whole sensor, without regard to the mean. That for a single row is exact.
+    pub fn rough_variance(&self, sensor: usize) -> f64 {
+        let own = &self.series.sensors[sensor];
+        if own.len() == 1 { self.entries[own.start][1] } else { self.ends[own.start][1] }
     }
 
     /// The sum over a whole sensor, in its standard errors.
@@ -157,6 +172,9 @@ impl<'a> Evidence<'a> {
 
     /// What the variance of a sensor's stretch is multiplied by. It is 1 unless that stretch has been measured, or one much like it.
     fn correction(&self, sensor: usize, places: &Range<usize>) -> f64 {
+        if self.exact_variance(sensor, places).is_some() {
+            return 1.0;
+        }
         let likeness = |other: &Range<usize>| {
             let shared = places.end.min(other.end).saturating_sub(places.start.max(other.start));
             shared as f64 / places.len().max(other.len()) as f64
@@ -221,6 +239,15 @@ impl<'a> Evidence<'a> {
         }
         suspects
     }
+}
+
+/// At each place, the entry of `x` and its variance.
+pub fn entries(series: &Series, (values, model): (&[f64], &Model), left_out: &Prediction) -> Vec<[f64; 2]> {
+    let entry = |&row: &usize| match left_out.variance[row].recip() {
+        0.0 => [0.0; 2],
+        precision => [(model.to_gaussian(values[row]) - left_out.mean[row]) * precision, precision],
+    };
+    series.rows.iter().map(entry).collect()
 }
 
 /// The strongest that is over its limit, and the strongest that is only worth a trial.

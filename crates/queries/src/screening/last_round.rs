@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::leverage::Leverage;
 use super::series::Series;
+use super::subsets::Whole;
 use super::{MOST_ROUNDS, Screening, Suspect, local_maxima};
 use crate::hold_out::MOST_KEPT;
 use crate::{HoldOut, Prediction};
@@ -21,6 +22,8 @@ pub enum Stage {
     WithoutCrowd(HoldOut, usize),
     /// It predicts the sensors that stand [apart](super::together).
     WithoutSensors(HoldOut),
+    /// It [measures](super::joint) the sensor at this place among these, whose step is the last of the faults.
+    Measuring(Vec<Whole>, usize),
     /// It predicts the sound rows. These are the means and the variances of the others, each with the bound on its errors.
     OnSoundRows(Box<[(Vec<f64>, f64); 2]>),
     /// The sound rows cannot be taken alone, so the mended values must do.
@@ -55,12 +58,12 @@ impl Screening {
             return None;
         }
         let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
-        let Self { faults, unsettled, twins, still_far_off, rounds, .. } = self;
+        let Self { faults, unsettled, rivals, still_far_off, rounds, .. } = self;
         Some(Self {
             stage: Stage::OnSoundRows(kept.into()),
             faults,
             unsettled,
-            twins,
+            rivals,
             still_far_off,
             rounds,
             ..Self::default()
@@ -119,10 +122,10 @@ impl Screening {
                 self.unsettled
             ));
         }
-        if let Some([flagged, other]) = self.twins.map(|rows| rows.map(|row| row + 1)) {
+        if let Some([flagged, other]) = self.rivals.map(|rows| rows.map(|row| row + 1)) {
             left_out.warnings.push(format!(
-                "the sensor of row {flagged} is flagged, but that of row {other} may be the faulty one, since the two all but \
-                 alone determine a term of the mean; check both"
+                "the sensor of row {flagged} is flagged, but that of row {other} may be the faulty one, since that explains \
+                 the data nearly as well; check both"
             ));
         }
         if self.stage == Stage::OnMendedRows {

@@ -6,14 +6,17 @@
 //!
 //! Leave-one-out gives no stretch's variance, so that is [approximated](stretches). A shift moves `u'x` by exactly the model's
 //! variance, which the next round thus measures. Every round judges the known faults again, and withdraws those that fail.
+//! In the end, whole sensors get an exact [joint test](joint).
 
 mod evidence;
+mod joint;
 mod last_round;
 mod leverage;
 mod misfits;
 mod series;
 mod shifts;
 mod stretches;
+mod subsets;
 mod together;
 
 use std::collections::HashMap;
@@ -25,8 +28,9 @@ use itertools::{Itertools, chain, izip};
 use serde::{Deserialize, Serialize};
 
 use self::evidence::{Evidence, Judgement};
+use self::joint::{Joint, Outcome};
 use self::last_round::Stage;
-use self::leverage::{Culprit, Leverage, Pull};
+use self::leverage::{Leverage, Pull};
 use self::series::Series;
 use self::shifts::Shifted;
 use super::Prediction;
@@ -54,9 +58,6 @@ const MOST_STEPS: usize = 2_000;
 /// trial* from this share of its limit on. A screening has at most so many trials.
 const TRIALS: (f64, usize) = (0.4, 6);
 
-/// A screening tries at most so many [culprits](Leverage::culprit).
-const MOST_CULPRITS: usize = 8;
-
 /// Places in the [series](Series), and their shift on the scale where the model is Gaussian.
 type Faults = Vec<(Range<usize>, f64)>;
 
@@ -67,8 +68,8 @@ pub struct Screening {
     rounds: usize,
     /// How many suspects were left when the search ended.
     unsettled: usize,
-    /// Any [twins](Leverage::twins) that it has left.
-    twins: Option<[usize; 2]>,
+    /// A row of a flagged sensor, and of a sound one that would explain the data nearly as well.
+    rivals: Option<[usize; 2]>,
     /// The stretches that have had a [trial](TRIALS).
     tried: Vec<Range<usize>>,
     faults: Faults,
@@ -81,11 +82,10 @@ pub struct Screening {
     steps: Vec<(Range<usize>, [f64; 2])>,
     /// Each stretch that has been shifted, even if it was withdrawn, with its true variance over the approximate one.
     measured: Vec<(Range<usize>, f64)>,
-    /// The faults from before a [crowd](together) was held out or a culprit tried, and their cost. They return unless the new ones cost less.
+    /// The faults from before a [crowd](together) was held out, and their cost. They return unless the new ones cost less.
     before_crowd: Option<(Faults, f64)>,
     has_held_out_wild_rows: bool,
-    /// The sensors that have been tried as [culprits](Leverage::culprit).
-    culprits: Vec<usize>,
+    joint: Joint,
     /// Each set of sensors that has been held out.
     looks: Vec<Vec<usize>>,
     /// Until the last of those is judged: the faults from before, and each of its sensors with its shift.
@@ -141,7 +141,11 @@ impl Screening {
         limit: f64,
     ) -> Option<Self> {
         let series = Series::new(marked, model);
-        if self.stage != Stage::Searching {
+        if let Stage::Measuring(wholes, place) = &self.stage {
+            let entries = evidence::entries(&series, (values, model), left_out);
+            let sum = |sensor: usize| entries[series.sensors[sensor].clone()].iter().map(|it| it[0]).sum();
+            return Some(self.after_measuring(&series, (wholes, *place), sum));
+        } else if self.stage != Stage::Searching {
             return self.after_last_round(left_out, &series, (values, model), limit);
         }
         let cost = self.cost(quadratic, limit);
@@ -186,6 +190,7 @@ impl Screening {
         chosen.iter().for_each(|suspect| next.shift(suspect, &evidence));
         next.withdrawn.extend(next.faults.extract_if(.., |fault| fault.1 == 0.0).map(|fault| fault.0));
         next.apart.retain(|it| next.faults.iter().any(|fault| fault.0 == it.0));
+        let mut rivals = None;
         if next.rounds < MOST_ROUNDS
             && next.faults.len() + next.measured.len() + next.withdrawn.len() <= MOST_FAULTS
         {
@@ -194,9 +199,12 @@ impl Screening {
             } else if let Some(next) = next
                 .without_far_sensors(&evidence, (values, model), limit)
                 .or_else(|| next.without_wild_rows(&series, (values, model)))
-                .or_else(|| next.with_culprit(&series, &leverage, cost))
             {
                 return Some(next);
+            }
+            match next.judged_jointly(&evidence, &leverage, limit) {
+                Outcome::Again(next) => return Some(*next),
+                Outcome::Settled(found) => rivals = found,
             }
         }
         let is_far_off = |(&row, it): (&usize, Shifted)| {
@@ -204,27 +212,8 @@ impl Screening {
         };
         let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), series.rows.len()));
         let still_far_off = shifted.positions(is_far_off).collect();
-        let flagged = self.flagged(&series);
-        let is_faulty = |own: &Range<usize>| series.rows[own.clone()].iter().all(|&row| flagged[row] > 0.0);
-        let twins = leverage.twins(&series.sensors.iter().positions(is_faulty).collect_vec());
-        Self { unsettled: chosen.len(), twins, still_far_off, rounds: 0, ..self.clone() }
+        Self { unsettled: chosen.len(), rivals, still_far_off, rounds: 0, ..self.clone() }
             .after_search(left_out, &series)
-    }
-
-    /// Once the search has settled: the state that tries one faulty sensor for several, which may all be its echoes.
-    fn with_culprit(&self, series: &Series, leverage: &Leverage, cost: f64) -> Option<Self> {
-        let whole = |places: &Range<usize>| {
-            Some(series.sensor_at(places.start)).filter(|&it| series.sensors[it] == *places)
-        };
-        let shifts = self.faults.iter().filter_map(|(places, shift)| Some((whole(places)?, *shift)));
-        // A single row has its exact variance, so its echo is never the stronger.
-        let shifts = shifts.filter(|it| series.sensors[it.0].len() > 1).collect_vec();
-        let Culprit { sensor, shift, instead_of } = leverage.culprit(&shifts, &self.culprits)?;
-        let mut next = Self { before_crowd: Some((self.faults.clone(), cost)), ..self.clone() };
-        next.faults.retain(|fault| whole(&fault.0).is_none_or(|it| !instead_of.contains(&it)));
-        next.faults.push((series.sensors[sensor].clone(), shift));
-        next.culprits.push(sensor);
-        (next.culprits.len() <= MOST_CULPRITS).then_some(next)
     }
 
     /// The known faults that need another shift, and those that are no faults after all. These need the opposite of what they have.
