@@ -61,6 +61,8 @@ pub struct Evidence<'a> {
     exact: HashMap<usize, f64>,
     /// The misfit of each sensor as a whole. Without one, only its short stretches are tested.
     pub wholes: Vec<Option<f64>>,
+    /// The same as the levels show it, without a least value or regard to sensors that stand apart.
+    shown: Vec<Option<f64>>,
     /// The variance of each stretch that has a shift, or has just had one.
     pub of_known: HashMap<Range<usize>, f64>,
     /// For each sensor, what has been [measured](Screening::measured) of its stretches.
@@ -83,6 +85,7 @@ impl<'a> Evidence<'a> {
             exact: so_far.joint.variances().collect(),
             misfits: Vec::new(),
             wholes: Vec::new(),
+            shown: Vec::new(),
             of_known: HashMap::new(),
             measured: vec![Vec::new(); series.sensors.len()],
         };
@@ -114,9 +117,10 @@ impl<'a> Evidence<'a> {
         let mut wholes = shown.iter().map(|it| it.map(|it| it.max(misfits::LEAST_OF_WHOLES))).collect_vec();
         for (own, variance) in &so_far.apart {
             let sensor = series.sensor_at(own.start);
-            wholes[sensor] = shown[sensor].map(|it| it * (variance * evidence.ends[own.start][1]).max(1.0));
+            let precision = evidence.exact_variance(sensor, own).unwrap_or(evidence.ends[own.start][1]);
+            wholes[sensor] = shown[sensor].map(|it| it * (variance * precision).max(1.0));
         }
-        Self { misfits: misfits::of_lengths(series, squares), wholes, of_known, ..evidence }
+        Self { misfits: misfits::of_lengths(series, squares), wholes, shown, of_known, ..evidence }
     }
 
     /// Gives `visit` each place of a sensor, with the sum of `x` and its variance for each stretch that begins there.
@@ -152,6 +156,11 @@ impl<'a> Evidence<'a> {
     fn exact_variance(&self, sensor: usize, places: &Range<usize>) -> Option<f64> {
         let exact = self.exact.get(&sensor).filter(|_| *places == self.series.sensors[sensor]);
         exact.copied().filter(|&it| it > UNDETERMINED * self.rough_variance(sensor))
+    }
+
+    /// Whether the levels of a sensor's peers vary less than the model says, beyond chance.
+    pub fn is_inflated(&self, sensor: usize) -> bool {
+        self.shown[sensor].is_some_and(|it| it < 1.0)
     }
 
     /// For a whole sensor, without regard to the mean. That for a single row is exact.

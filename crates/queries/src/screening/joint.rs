@@ -9,7 +9,6 @@
 use itertools::{Itertools, chain, izip};
 use serde::{Deserialize, Serialize};
 
-use super::Screening;
 use super::evidence::{Evidence, FOR_STRETCHES};
 use super::last_round::Stage;
 use super::leverage::Leverage;
@@ -17,6 +16,7 @@ use super::misfits;
 use super::series::Series;
 use super::shifts::{self, Shifted};
 use super::subsets::{Explanation, Set, Subsets, UNDETERMINED, Whole, members};
+use super::{MOST_ROUNDS, Screening, Suspect};
 use crate::hold_out::MOST_KEPT;
 
 /// The measuring rounds go through about so many rows in all. But there may be at least and at most so many of them.
@@ -34,6 +34,8 @@ const MOST_CHANGES: usize = 6;
 const LEAST_LEVERAGE: f64 = 0.02;
 /// If the mean explains this share, a fault of that sensor can move all the others' levels, and hide behind the misfit that they show.
 const MASKING: f64 = 0.1;
+/// A search that has not settled gets the test after so many rounds, and again after as many more.
+const PATIENCE: usize = 10;
 
 /// What the joint test has found so far.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -130,13 +132,19 @@ impl Joint {
     }
 }
 
-/// The same, but those that could be [masking](MASKING) themselves get the model's own price.
+/// Whether the search should get the test before it has settled. It can shift and withdraw the echoes of a missed sensor for ever.
+pub(super) fn is_overdue(rounds: usize, series: &Series, unsettled: &[Suspect]) -> bool {
+    let is_long = |it: &Suspect| it.places.len() > 1 && 2 * it.places.len() > series.sensors[it.sensor].len();
+    rounds.is_multiple_of(PATIENCE) && rounds < MOST_ROUNDS && unsettled.iter().any(is_long)
+}
+
+/// The same `wholes`, but those that could be [masking](MASKING) themselves get the model's own price.
 fn on_trial(wholes: &[Whole]) -> Vec<Whole> {
     wholes.iter().map(|it| it.excused_by(if it.left < 1.0 - MASKING { 1.0 } else { it.misfit })).collect()
 }
 
 impl Screening {
-    /// Once the search has settled, and left this `evidence`.
+    /// The `evidence` must be of the values that its own faults have mended.
     pub(super) fn judged_jointly(&self, evidence: &Evidence, leverage: &Leverage, limit: f64) -> Outcome {
         let (series, wholes) = (evidence.series, self.wholes(evidence, leverage, limit));
         if let Some(next) = self.measuring(series, &wholes).or_else(|| self.with_best_set(series, &wholes)) {
@@ -182,10 +190,11 @@ impl Screening {
             let (rows, known) = (&shifted[own.clone()], shifts.get(own).copied());
             let is_covered = rows.iter().all(Shifted::is_faulty);
             let shift = known.unwrap_or_else(|| if is_covered { shifts::of_most(rows) } else { 0.0 });
-            // Sensors that stand apart have had a test of their own, which does not trust the model's variances.
+            // Where faults have inflated the model's variances, sensors that stand apart have had a better test.
             let (rough, is_apart) =
                 (evidence.rough_variance(sensor), self.apart.iter().any(|it| it.0 == *own));
-            let is_free = rough > 0.0 && !is_apart && (is_covered || known.is_none());
+            let is_free =
+                rough > 0.0 && !(is_apart && evidence.is_inflated(sensor)) && (is_covered || known.is_none());
             let price = is_free.then_some(misfit * (factor * limit).powi(2));
             Some(Whole { sensor, sum: evidence.sum(own), rough, left, price, misfit, shift })
         };

@@ -187,6 +187,11 @@ impl Screening {
             before_sensors: None,
             ..self.clone()
         };
+        if joint::is_overdue(next.rounds, &series, &chosen)
+            && let Outcome::Again(next) = next.judged_jointly(&evidence, &leverage, limit)
+        {
+            return Some(*next);
+        }
         chosen.iter().for_each(|suspect| next.shift(suspect, &evidence));
         next.withdrawn.extend(next.faults.extract_if(.., |fault| fault.1 == 0.0).map(|fault| fault.0));
         next.apart.retain(|it| next.faults.iter().any(|fault| fault.0 == it.0));
