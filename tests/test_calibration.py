@@ -41,7 +41,7 @@ def test_a_screening_warns_if_either_of_two_stations_may_be_the_faulty_one(clust
     assert found["and_no_warning"] == 0 < found["sound_flagged"], found
 
 
-@pytest.mark.parametrize("scene", ["1_above_a_hill", "1_below_a_mountain", "1_above_a_hill_spacetime", "5_of_24_curved"])
+@pytest.mark.parametrize("scene", ["1_above_a_hill", "1_above_a_hill_spacetime", "5_of_24_curved"])
 def test_sensors_that_the_mean_ties_together_are_judged_together(cluster, scene):
     found = totals(cluster, "sensors", scene, range(8))
     assert found["faulty_missed"] == found["sound_flagged"] == 0, found

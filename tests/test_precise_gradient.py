@@ -1,5 +1,7 @@
 """The gradient of a matrix that double precision cannot factor, against dense algebra to 60 digits."""
 
+from itertools import combinations_with_replacement
+
 import mpmath
 import numpy as np
 import pandas as pd
@@ -20,7 +22,7 @@ CASES = {
 def matrix(rows, point, fields):
     turn, nu = mpmath.radians(point.get("angle", 0)), point["smoothness"]
     sigma, known = mpmath.zeros(len(rows)), rows.noise * ("noise" in fields)
-    for a, b in ((a, b) for a in rows.itertuples() for b in rows[: a.Index + 1].itertuples()):
+    for a, b in combinations_with_replacement(rows.itertuples(), 2):
         east, north = mpmath.mpf(a.x) - b.x, mpmath.mpf(a.y) - b.y
         across = (north * mpmath.cos(turn) - east * mpmath.sin(turn)) / point.get("ratio", 1)
         r = mpmath.hypot(east * mpmath.cos(turn) + north * mpmath.sin(turn), across) / point["range"]

@@ -17,7 +17,8 @@ def loglik(table, point):
         sigma = matrix(table.assign(group=0, noise=0), {name: mpmath.mpf(it) for name, it in point.items()}, {})
         lower, white = mpmath.cholesky(sigma), []
         for row, value in enumerate(table.value):
-            white.append((np.array([1, value]) - sum(it * lower[row, c] for c, it in enumerate(white))) / lower[row, row])
+            explained = sum(it * lower[row, c] for c, it in enumerate(white))
+            white.append((np.array([1, value]) - explained) / lower[row, row])
         ones, values = np.array(white).T
         quadratic = values @ values - (ones @ values) ** 2 / (ones @ ones)
         return float(-quadratic / 2 - sum(mpmath.log(lower[row, row]) for row in range(len(table))))

@@ -1,9 +1,8 @@
 """Under `spacetime`, a prediction at a station lacks that station's effect if a coordinate differs in its last bits.
 
-A fit gives each site an effect by default, and "a prediction includes its level's effect" (models.md). But new sites are matched
-with the data's by their bits (`site` in crates/geometry/src/marks/levels.rs). A file with 15 digits, as R's `write.csv` makes,
-has other last bits. So have the stations' own points, once they are projected. Those stations then count as new, and nothing warns.
-`network` matches to 13 digits, and warns of near misses (`snap` in marks/panel.rs).
+A fit gives each site an effect by default, and "a prediction includes its level's effect" (models.md). But new sites
+are matched with the data's by their bits. A file with 15 digits, as R's `write.csv` makes, has other last bits. So have
+the stations' own points, once they are projected. Those stations then count as new, and nothing warns.
 
 A right program gives such a site its station's effect. In the control the new sites have all their digits.
 """
@@ -37,6 +36,6 @@ with node() as folder, warnings.catch_warnings(record=True) as warned:
     found["single precision"] = fit.predict(table[table.time == 7].astype(np.float32))
 
 errors = {how: np.abs(it.mean - right.mean) for how, it in found.items()}
-seen = [f"with {how}, {(it > 1e-9).sum()} of 40 stations are off, by up to {it.max():.1f}" for how, it in errors.items()]
+seen = [f"with {how}, {(it > 1e-9).sum()} of 40 are off, by up to {it.max():.1f}" for how, it in errors.items()]
 is_bug = max(it.max() for it in errors.values()) > 1e-9 or has_warned
-verdict(is_bug, f"{'; '.join(seen)}; the right standard error is {np.sqrt(right.variance.max()):.2f}; warned of rounding: {has_warned}")
+verdict(is_bug, f"{'; '.join(seen)}; a warning of mere rounding: {has_warned}")
