@@ -28,7 +28,7 @@ The policy did not change. Double-double merely accepts such a request now, so a
 A first version took one central difference, with a step of 6e-5. Under REML, at a range of 4,000 widths, it was off by 0.03 standard errors against 60 digits, since the variance and the range all but cancel there.
 Two differences with steps of 2e-4 and 5e-4 cancel that error of second order.
 
-RESULTS
+Case 7006:687 now converges at 208.108, on the bound of the range, after 4 evaluations. It had stopped at 208.007 after 44.
 
 Refusing such a fit was the other option. It would have thrown away estimates that are within 0.2 of the best, and that map as well.
 

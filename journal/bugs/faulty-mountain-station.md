@@ -6,7 +6,7 @@ In one such network of 25, all 60 rows of the two sound ones are flagged with it
 **Cause.** We had guessed at `taking_back`, but a trace showed otherwise. The fault moves the height's coefficient, so the other two look wrong. Only a neighbour could make a suspect wait, so such an echo was shifted in the same round.
 The height then absorbs a shift of all three, and no later round undoes it.
 
-**Fix** (`screening/leverage.rs`). A mean without covariates is screened as before.
+**First fix** (`screening/leverage.rs`). The [joint test](#the-joint-test) has replaced its last two steps. A mean without covariates is screened as before.
 
 - A suspect waits if it may be a stronger one's echo through the mean.
 - Once the search has settled, it tries one faulty sensor in place of several whose shifts differ from its own only by a change of the mean. That stands if it costs less.
@@ -31,8 +31,42 @@ Under a quadratic trend, with 3 of 24 sensors 200 too high, 60 networks had 330 
 
 Cost: a few more rounds, and in each a Gram matrix of the mean's terms.
 
-## Still open
+## The joint test
 
-Independent testing of the fix put one station of 20 at 2,500 m and one at 600 m. With a fault at the higher, 4 networks of 12 had only the lower flagged, and 2 had none, with no warning. Dense algebra tells the two apart.
-f8a83122 does the same. Probably the echo is shifted first, and a culprit is tried only in place of two shifts or more. No fix has been tried.
-`numbers/a_faulty_mountain_station_gets_a_sound_hill_station_flagged` is expected to fail.
+With one station of 20 at 2,500 m and one at 600 m, a fault at the higher was missed in 6 networks of 12, and 4 had the lower flagged, with no warning. Dense algebra tells the two apart.
+
+**Cause.** The search's variance for a whole sensor ignores the mean, which leaves about 5% of it on the mountain. So an exact score of 10 looked like 2, while the hill's echo looked like 8.
+
+**Fix** (`screening/joint.rs` and `subsets.rs`). Shifting one sensor for a round moves every sensor's sum by their exact covariance, by any method. With those columns for the flagged sensors and their likely rivals,
+a search among sets finds the least chi-square, at the limit's square for each flag. A set that swaps a sensor and is within 10 gets a warning.
+We did not take the columns from the solves that leave out whole sites, since each method has its own, and that for many stations has none.
+
+The exact columns alone still left 4 of those 12 networks wrong. It took three more steps:
+
+- The fault tilts the slope, so all other levels look six times as spread as the model says, and that misfit excused it. It is now read off what the best set would leave.
+- The search often covered the hill with a stretch of 29 rows and a single row. Such a sensor now counts as flagged whole.
+- It could also shift and withdraw the echo for all 64 rounds, and never reach the test. So the test comes every ten rounds as well, and takes in sensors that stand apart unless the fit is inflated. Misses in the first row below fell from 9 to 2 by that, and in the second from 24 to 3.
+
+**Measured** by `tests/calibration.py sensors --seed 9000`, with 100 networks each. The first 40 of the first row were looked at before the last step. Each cell has the count at 2bd36ceb, and now.
+
+| Faulty | One is missed | A sound one is flagged | And no warning |
+|---|---|---|---|
+| a mountain above a hill | 44; 2 | 34; 1 | 34; 1 |
+| the same under `spacetime` | 62; 3 | 40; 4 | 38; 3 |
+| 3 of 24, under a quadratic trend | 2; 0 | 5; 0 | 5; 0 |
+| 5 of 24, under it | 25; 3 | 21; 4 | 5; 1 |
+| 3 of 24, under it, by only 40 | 70; 52 | 1; 4 | 1; 0 |
+| 1 of 2 on mountains (a) | 55; 24 | 55; 24 | 0; 0 |
+| 1 of 3 on mountains, with fitted parameters (a) | 12; 7 | 0; 0 | 0; 0 |
+| none, in five scenes with covariates (a) | | 0; 0 | 0; 0 |
+
+(a) These were measured before the last step.
+
+A shift of 40 is near the limit. In the eight misses that we held against dense algebra, the true set cost more than the flagged one. Two mountains alone cannot be told apart, and 98 of those networks warn.
+
+**Left.** The wrong flags without a warning are not traced. Nor does the test help where a fit has absorbed the faults: two of 14 sensors that are 60 or 100 too high are missed as often as before.
+`bench/screening.py` plants only spikes and months, and was not run.
+
+**Tests.** `numbers/a_faulty_mountain_station_gets_a_sound_hill_station_flagged`, and the last of `test_calibration.py`.
+
+Cost: a round for each sensor that is measured, and one after them. Clean data pays only if some sensor is over about 3.5 standard errors.
