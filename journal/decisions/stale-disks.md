@@ -26,7 +26,7 @@ remember. Each way round Raft has one rule.
 | A voter's disk is old, empty or unreadable | its floor covers all that was committed, and some voter has that floor | `seat/gate.rs` |
 | A sole voter's disk is old, and nobody can outvote it | it waits for its other seeds, and each of its starts begins a branch, which gives way to a history that went on without it | `seat/survey.rs`, `directory.rs` |
 | Former voters elect an old disk | a log that lacks a committed change of voters leads nobody | `seat/outdated.rs` |
-| An operator recovers from one disk | a survivor that has more keeps its log, and stops the recovery | `seat/dissent.rs` |
+| An operator recovers from one disk | a survivor that has more keeps its log, and stops the recovery | `recovery/mod.rs` |
 | Every seed is empty | only an operator founds a cluster | `seat/founding.rs` |
 
 ## The gate (`seat/gate.rs`)
