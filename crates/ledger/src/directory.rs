@@ -68,6 +68,11 @@ impl Lineage {
         self.cluster
     }
 
+    /// The last entry that its recovery kept.
+    pub fn kept(self) -> Option<LogId> {
+        self.kept
+    }
+
     /// The index of the entry that named its first voters.
     pub fn first_index(self) -> u64 {
         self.first_index

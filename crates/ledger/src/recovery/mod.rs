@@ -182,7 +182,7 @@ impl Recovery {
             refused: self.refused_lineage().or(blocked.filter(|recovery| !has_led(recovery))),
             works_on: node.has_a_leader && caller.is_some_and(|caller| ours.gives_way_to(&caller.directory)),
             cannot_compare: false,
-            log_end: caller.filter(is_blocked).and_then(|_| node.log_end()),
+            log_end: caller.filter(is_blocked).and_then(|_| node.comparable_log_end()),
         }
     }
 
@@ -236,6 +236,12 @@ impl Recovery {
 impl Node<'_> {
     fn log_end(&self) -> Option<LogId> {
         self.file?.last_log_id()
+    }
+
+    /// The same without the entry that `cholla recover` adds, whose later term would outrank a survivor's longer log.
+    fn comparable_log_end(&self) -> Option<LogId> {
+        let (last, lineage) = self.log_end().zip(self.file?.directory.lineage)?;
+        lineage.kept().filter(|_| last.index == lineage.first_index()).or(Some(last))
     }
 
     /// Until the recovery has had a leader, a refusal costs nothing, so an entry that may have been acknowledged is reason
