@@ -15,6 +15,10 @@ const GRADUAL: f64 = 100.0;
 /// If those rows are fewer than one in this many, they may vary so little by chance, and the gap must be wider.
 const FEW: f64 = 20.0;
 const WIDER_GAP: f64 = 1e6;
+/// Rows whose mean squared z is at least this are really about as noisy as they are said to be.
+const REALLY_NOISY: f64 = 0.1;
+/// They are more likely a cheap kind of sensor than set aside, so the gap must be this wide.
+const GAP_IF_REALLY_NOISY: f64 = 1e4;
 
 /// A measurement, and its prediction from other data.
 #[derive(Clone, Copy)]
@@ -81,7 +85,9 @@ struct Sums {
     squares: f64,
     /// How many of the rows are predicted.
     predicted: usize,
-    /// Over those: the squared error, the absolute error, the CRPS, the interval score, coverage, the error and the squared z.
+    /// Over those: the logarithm of the prediction's variance without the known noise.
+    log_variances: f64,
+    /// And the squared error, the absolute error, the CRPS, the interval score, coverage, the error and the squared z.
     scores: [f64; 7],
 }
 
@@ -98,8 +104,23 @@ impl Sums {
             mean: self.mean + step * share,
             squares: self.squares + other.squares + step * step * share * self.rows as f64,
             predicted: self.predicted + other.predicted,
+            log_variances: self.log_variances + other.log_variances,
             scores: std::array::from_fn(|nth| self.scores[nth] + other.scores[nth]),
         }
+    }
+
+    /// The variance that a noise must be far above to set a row aside from these rows. Nothing if they show no spread.
+    fn variance(&self) -> Option<f64> {
+        // The most precise rows may be those with the least values. Their predictions still show how the field varies.
+        let of_predictions = libm::exp(self.log_variances / self.predicted as f64);
+        let signal = of_predictions.max(self.squares / self.rows as f64);
+        let variance = (self.most_noise + signal).min(GRADUAL * (self.least_noise + signal));
+        (self.rows >= SHOW_SPREAD && self.squares > 0.0).then_some(variance)
+    }
+
+    fn are_really_noisy(&self) -> bool {
+        let [.., squared_z] = self.scores;
+        squared_z > REALLY_NOISY * self.predicted as f64
     }
 }
 
@@ -123,6 +144,7 @@ impl Tally {
                 upper - lower + 2.0 / (1.0 - self.level) * (lower - value).max(value - upper).max(0.0);
             let is_covered = f64::from(z.abs() <= self.half);
             sums.predicted = 1;
+            sums.log_variances = libm::log((predicted.spread - noise).max(f64::MIN_POSITIVE));
             sums.scores = [error * error, error.abs(), held.crps(), interval, is_covered, error, z * z];
         }
         let bin = self.bins.entry(noise.to_bits() >> (f64::MANTISSA_DIGITS - 1)).or_default();
@@ -133,13 +155,15 @@ impl Tally {
     pub fn scores(&self) -> Scores {
         let all: usize = self.bins.values().map(|bin| bin.rows).sum();
         let (mut sound, mut set_aside) = (Sums::default(), None);
-        for &bin in self.bins.values() {
-            let gap = if FEW * (sound.rows as f64) < all as f64 { WIDER_GAP } else { GAP };
-            let of_values = sound.squares / sound.rows as f64;
-            let most =
-                if of_values > 0.0 { GRADUAL * (sound.least_noise + of_values) } else { f64::INFINITY };
-            let variance = most.min(sound.most_noise + of_values);
-            if sound.rows >= SHOW_SPREAD && variance > 0.0 && bin.least_noise > gap * variance {
+        for (nth, &bin) in self.bins.values().enumerate() {
+            let is_far_above = |variance: f64| {
+                let least_gap = if FEW * (sound.rows as f64) < all as f64 { WIDER_GAP } else { GAP };
+                let limit = GAP_IF_REALLY_NOISY * variance;
+                let doubtful = self.bins.values().skip(nth).take_while(|it| it.least_noise <= limit);
+                bin.least_noise > least_gap * variance
+                    && !doubtful.copied().fold(Sums::default(), Sums::joined).are_really_noisy()
+            };
+            if sound.variance().is_some_and(is_far_above) {
                 set_aside = Some(RowsAside { rows: all - sound.rows, least_noise: bin.least_noise });
                 break;
             }
@@ -156,7 +180,7 @@ impl Tally {
 mod tests {
     use super::*;
 
-    /// How many of 200 rows are set aside, whose values have a variance of a half.
+    /// How many of 200 rows are set aside, whose values have a variance of a half and whose predictions have one of 1.
     fn set_aside(noise: impl Fn(i32) -> f64) -> usize {
         let mut tally = Tally::new(0.95);
         for row in 0..200 {
@@ -175,6 +199,7 @@ mod tests {
         assert_eq!(set_aside(|_| 1e6), 0);
         assert_eq!(set_aside(|row| if row < 50 { 20.0 } else { 1e-9 }), 0);
         assert_eq!(set_aside(|row| if row < 195 { 1e3 } else { 0.0 }), 0);
-        assert_eq!(set_aside(|row| 1.2_f64.powi(row - 100)), 50);
+        // From the first power of two above 10,000.
+        assert_eq!(set_aside(|row| 1.2_f64.powi(row - 100)), 46);
     }
 }

@@ -51,9 +51,12 @@ class Validation:
     _answers: dict[tuple[float, bytes], Any] = field(default_factory=dict, repr=False)
 
     def __repr__(self) -> str:
+        aside = self.rows["set_aside"].sum() if "set_aside" in self.rows else 0
+        note = f"\nRows set aside by their noise, and not scored: {aside:,}" if aside else ""
         if self.by_site is None:
-            return self.scores().to_string()
-        return pd.DataFrame({"whole sites left out": self.by_site.scores(), "single rows left out": self.scores()}).to_string()
+            return self.scores().to_string() + note
+        both = {"whole sites left out": self.by_site.scores(), "single rows left out": self.scores()}
+        return pd.DataFrame(both).to_string() + note
 
     def scores(self, level: float = 0.95) -> "pd.Series[float]":
         """RMSE, MAE and CRPS, and the interval score and coverage of the central intervals at `level`. The cluster works them out."""
@@ -126,13 +129,17 @@ def hold_out(
     placement: Placement, request: Any, table: pd.DataFrame, folds: NDArray[np.intp] | None, progress: bool | None
 ) -> tuple[pd.DataFrame, pd.DataFrame | None]:
     """The columns of a validation but the coordinates, and of any by site. The `table` is the data as the cluster has it."""
+
+    def columns(rows: NDArray[np.float64]) -> pd.DataFrame:
+        return _columns(rows, request, table).assign(**_set_aside(placement.cluster, rows, request, table))
+
     by_site = None
     if folds is None:
         kriged = krige(placement, request, None, progress)
         rows = kriged.gaussian()
         try:
             if kriged.sites_repeat:
-                by_site = _columns(krige(placement, request | {"leave_sites_out": True, "screen": None}, None, progress).gaussian(), request, table)
+                by_site = columns(krige(placement, request | {"leave_sites_out": True, "screen": None}, None, progress).gaussian())
         except TooLarge as error:
             warn(f"whole sites could not be left out: {error}", PredictionWarning)
     else:
@@ -153,21 +160,21 @@ def hold_out(
         nuggets = np.array([value for name, value in sorted(request["parameters"].items()) if name.startswith("nugget")])
         kinds = table[request["nugget_by"]].to_numpy(int) if "nugget_by" in request else 1
         rows[:, 1] += nuggets[kinds - 1] + known
-    found = _columns(rows, request, table)
+    found = columns(rows)
     if "screen" in request:
         found["flagged"] = kriged.further["flagged"].astype(int)
-    marks = _set_aside(placement.cluster, request, table)
-    found = found if folds is None else found.assign(fold=folds + 1)
-    return found.assign(**marks), None if by_site is None else by_site.assign(**marks)
+    return found if folds is None else found.assign(fold=folds + 1), by_site
 
 
-def _set_aside(cluster: Cluster, request: Any, table: pd.DataFrame) -> dict[str, NDArray[np.bool_]]:
-    """The column that marks such rows, if the cluster finds any. It goes by their values and their noise alone."""
+def _set_aside(
+    cluster: Cluster, rows: NDArray[np.float64], request: Any, table: pd.DataFrame
+) -> dict[str, NDArray[np.bool_]]:
+    """The column that marks such rows, if the cluster finds any."""
     if "noise" not in request:
         return {}
     value, noise = table["value"].to_numpy(), table[request["noise"]].to_numpy()
     gaussian = np.log(value + request["parameters"]["shift"]) if "transform" in request else value
-    aside = cluster.request("POST", "/v1/scores", _as_doubles(gaussian, np.nan, np.inf, noise)).get("set_aside")
+    aside = cluster.request("POST", "/v1/scores", _as_doubles(gaussian, *rows.T, noise)).get("set_aside")
     return {"set_aside": noise >= aside["least_noise"]} if aside else {}
 
 
