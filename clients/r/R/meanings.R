@@ -7,7 +7,10 @@ meaning_of <- function(model, covariance) {
   coordinates <- lapply(colnames(model$sites), as_variable, all.vars(model$coords))
   response <- responses_of(model)
   marks <- lapply(model[["marks"]][names(model[["marks"]]) != "pollutant"], `[[`, 2)
-  texts <- function(variables) vapply(variables, function(variable) as_utf8(deparse1(variable)), "")
+  # `east / k` is in another unit once `k` has changed, so the record has its value.
+  numbers <- Filter(function(it) is.numeric(it) && length(it) == 1, as.list(model[["constants"]]))
+  text <- function(variable) as_utf8(deparse1(do.call(substitute, list(variable, lapply(numbers, as.double)))))
+  texts <- function(variables) vapply(variables, text, "")
   computed <- unique(Filter(is.call, unname(c(coordinates, response, marks))))
   columns <- function(variable) I(as_utf8(setdiff(all.vars(variable), names(model[["constants"]]))))
   Filter(length, c(as.list(texts(marks)), projection_of(model), list(

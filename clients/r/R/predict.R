@@ -115,8 +115,8 @@ with_other_data <- function(fit, data, cluster) {
 #' @export
 `[.cholla_prediction` <- function(x, ...) {
   part <- NextMethod()
-  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north", "error_bound")) attr(part, name) <- attr(x, name)
-  part
+  if (is.data.frame(part)) for (name in c("geographic", "crs", "east_and_north")) attr(part, name) <- attr(x, name)
+  marked_like(part, x)
 }
 
 with_marks <- function(table, marks) if (length(marks)) data.frame(table, marks, check.names = FALSE) else table

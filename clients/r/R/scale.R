@@ -7,6 +7,13 @@ OWN_SCALE <- "value"
 
 scale_of <- function(terms) c(transformed_response(terms), OWN_SCALE)[1]
 
+# NULL if the mark is lost. An earlier version marked only a transformed response, and lost that with the error bound.
+marked_scale <- function(prediction) {
+  marks <- attributes(prediction)
+  is_of_earlier_version <- !is.null(marks[["error_bound"]]) && !inherits(prediction, "cholla_marked")
+  c(marks[["scale"]], marks[["transformed_response"]], if (is_of_earlier_version) OWN_SCALE)[1]
+}
+
 # The user's `scale` must confirm a `marked` one that is not the value's own, and stands in for a mark that is lost.
 check_scale <- function(marked, scale, danger) {
   if (identical(scale, "formula")) return(invisible())
@@ -31,9 +38,10 @@ check_scale <- function(marked, scale, danger) {
 # What is `made` from a `prediction`, with the marks of that.
 marked_like <- function(made, prediction) {
   if (!is.data.frame(made) && !inherits(made, "SpatRaster")) return(made)
-  for (name in c("scale", "error_bound", "withholds_period_errors", "warnings")) {
+  for (name in c("error_bound", "withholds_period_errors", "warnings")) {
     attr(made, name) <- attr(prediction, name, exact = TRUE)
   }
+  attr(made, "scale") <- marked_scale(prediction)
   if (is.data.frame(made) && !inherits(made, c("cholla_marked", "sf"))) class(made) <- c("cholla_marked", class(made))
   made
 }
@@ -61,7 +69,7 @@ of_one_scale <- function(made, parts) {
   parts <- Filter(function(part) inherits(part, "cholla_marked"), parts)
   made <- marked_like(made, parts[[1]])
   scales <- unique(lapply(parts, attr, "scale", exact = TRUE))
-  if (length(scales) > 1) attr(made, "scale") <- NULL
+  if (length(scales) > 1) attr(made, "scale") <- attr(made, "error_bound") <- NULL
   for (name in c("warnings", "withholds_period_errors")) {
     attr(made, name) <- unique(unlist(lapply(parts, attr, name, exact = TRUE)))
   }

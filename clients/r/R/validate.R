@@ -185,7 +185,7 @@ by_site <- function(given, prediction) {
 #' @rdname cholla_validate
 #' @export
 cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale = NULL) {
-  marked <- attr(prediction, "scale", exact = TRUE)
+  marked <- marked_scale(prediction)
   check_scale(marked, scale, "a region's mean of it cannot be turned into the mean value")
   table <- as.data.frame(prediction, na.rm = FALSE)
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
