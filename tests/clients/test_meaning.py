@@ -137,14 +137,18 @@ def test_the_shell_uses_a_fit_of_r_if_it_can_read_the_same_variables(in_r, ask, 
       for (fit in list(
         cholla(zinc ~ height, d, ~ east + north, fixed = held, replicate = ~ day),
         cholla(zinc ~ 1, d, ~ I(east / 1000) + I(north / 1000), fixed = held),
-        cholla(zinc ~ offset(lat), d, ~ east + north, fixed = held)
+        cholla(zinc ~ offset(lat), d, ~ east + north, fixed = held),
+        cholla(zinc ~ lon + lat, d, ~ east + north, fixed = held),
+        cholla(zinc ~ factor(day), d, ~ east + north, fixed = held)
       )) cat(fit$id, sprintf("%.17g\\n", fit$loglik))
     """)
     fits, answers = [line.split() for line in printed.splitlines()], []
     for fit, _ in fits:
         (saved := tmp_path / "fit.json").write_text(json.dumps(ask("fits", "follow", fit)))
         answers.append(ask("loglik", tmp_path / "data.csv", "--fit", saved))
-    assert answers[0]["loglik"] == pytest.approx(float(fits[0][1]))
+    for nth in 0, 3:
+        assert answers[nth]["loglik"] == pytest.approx(float(fits[nth][1]))
+    assert "cannot compute the factors" in answers[4]["error"]["message"]
     assert (
         "`I(east/1000)`" in answers[1]["error"]["message"] and "`zinc - offset(lat)`" in answers[2]["error"]["message"]
     )
@@ -157,6 +161,10 @@ def test_r_refuses_estimates_that_would_mean_something_else_and_tells_of_an_unco
       refused("coordinates were", cholla_likelihood(zinc ~ 1, d, ~ I(east / 1000) + I(north / 1000))(q))
       refused("in degrees", cholla(zinc ~ 1, d, ~ lon + lat, fixed = q["range"]))
       stopifnot(cholla(log(zinc) ~ 1, d, ~ east + north, fixed = c(held, q["range"]))$converged)
+      k <- 10
+      scaled <- coef(cholla(zinc ~ 1, d, ~ I(east / k) + I(north / k), fixed = held), "covariance")
+      k <- 1000
+      refused("were `I(east/10), I(north/10)`", cholla_likelihood(zinc ~ 1, d, ~ I(east / k) + I(north / k))(scaled))
       turned <- cholla(zinc ~ 1, d, ~ lon + lat, covariance = "anisotropic", centre = c(40, 60), fixed = held)
       loglik <- cholla_likelihood(zinc ~ 1, d, ~ lon + lat, covariance = "anisotropic")
       refused("the fit has the centre 40,60", loglik(turned$parameters))
@@ -194,6 +202,12 @@ def test_a_prediction_of_r_keeps_its_scale_or_is_refused(in_r):
       for (lost in list(data.frame(logs, town = 1), merge(towns, logs), rbind(plain[1:9, ], logs[-(1:9), ]))) {
         refused("lost the mark of its scale", cholla_regions(lost, rep(1, nrow(d))))
       }
+      # As an earlier version saved them.
+      earlier <- function(map, ...) structure(map, scale = NULL, class = c("cholla_prediction", "data.frame"), ...)
+      for (step in alist(map, map[rev(seq_len(nrow(d))), ])) {
+        stopifnot(all.equal(apply_to(earlier(plain), step), mean(plain$mean)))
+        refused("a prediction of log(zinc)", apply_to(earlier(logs, transformed_response = "log(zinc)"), step))
+      }
       refused("can only be", cholla_regions(logs, d$day, scale = "value"))
       stopifnot(nrow(cholla_regions(data.frame(plain, town = 1), d$day, scale = "value")) == 4)
     """)
@@ -214,6 +228,7 @@ def test_every_client_has_the_same_scores_without_the_rows_that_are_set_aside(ta
         scores = whole.scores(0.8)
         assert list(scores) == pytest.approx(list(sound.scores(0.8)), rel=1e-3)
         assert list(whole.rows["set_aside"]) == list(table.index < 5) and "set_aside" not in sound.rows
+        assert "not scored: 5" in repr(whole)
         assert pickle.loads(pickle.dumps(whole)).scores(0.8).equals(scores)
         flags = [
             "--value=zinc",
@@ -236,6 +251,27 @@ def test_every_client_has_the_same_scores_without_the_rows_that_are_set_aside(ta
           cat(sprintf("%.17g", c(found$scores, sum(found$rows$set_aside))))
         """)
         assert list(map(float, printed.split())) == pytest.approx([*scores, 5], rel=1e-6)
+
+
+@pytest.mark.parametrize("kind", ["rain", "counts", "background", "cheap sensors"])
+def test_sound_rows_are_scored_although_others_are_far_more_precise(kind, connection):
+    """The dry stations alone gave an RMSE of 2e-5 for a fit whose map of rain was zero everywhere."""
+    draw = np.random.default_rng(1)
+    x, y = draw.random((2, 200))
+    field, errors = np.sin(7 * x) * np.cos(5 * y), draw.normal(size=200)
+    rain, counts = np.round(np.maximum(10 * field + errors / 2, 0), 1), draw.poisson(np.exp(field))
+    is_raised = abs(field) > 0.1
+    by_value, by_place = np.where(is_raised, 1, 1e-3), np.where(x < 0.3, 0.1, 20)
+    value, noise, variance = {
+        "rain": (rain, (rain / 5) ** 2 + 1e-12, 1e-20),
+        "counts": (counts, counts + 1e-6, 1e-20),
+        "background": (10 * field * is_raised + by_value * errors, by_value**2, 30),
+        "cheap sensors": (field + by_place * errors, by_place**2, 0.3),
+    }[kind]
+    table = pd.DataFrame({"x": x, "y": y, "value": value, "noise": noise})
+    model = cholla.Model(table, noise="noise", cluster=connection)
+    found = model.validate({"variance": variance, "range": 0.3, "smoothness": 0.5, "nugget": variance / 100})
+    assert found.scores()["rmse"] == pytest.approx(np.sqrt(np.mean((value - found.rows["mean"]) ** 2)))
 
 
 def test_every_client_notes_the_terms_that_r_finds_too_smooth_to_test(table, cluster, connection, in_r):

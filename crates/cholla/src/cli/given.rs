@@ -87,11 +87,13 @@ impl GivenOptions {
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
-        let SavedFit { model, columns, terms, mut mean, meaning, .. } = SavedFit::read(path)?.readable()?;
+        let SavedFit { model, columns, terms, mut mean, meaning, is_foreign, .. } =
+            SavedFit::read(path)?.readable()?;
         let terms = Terms { is_of_a_fit: true, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
         let columns = self.columns.or(columns).centred_as(&meaning);
-        let data = Data::read(&self.data, &columns, &terms, &model)?;
+        let data = Data::read(&self.data, &columns, &terms, &model)
+            .map_err(|error| if is_foreign { with_advice_on_terms(error, &terms) } else { error })?;
         let warnings = meaning.transfer(model.names(), &data.meaning(&model))?.warnings;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
@@ -114,6 +116,8 @@ pub struct SavedFit {
     pub terms: Terms,
     pub mean: Option<Mean>,
     pub meaning: Meaning,
+    /// Whether another client than the shell made it.
+    pub is_foreign: bool,
     /// Why the shell cannot read a file as the client did that made the fit. A forecast does not mind.
     pub obstacle: Option<String>,
 }
@@ -133,21 +137,24 @@ impl SavedFit {
         // A node of an earlier release shows no record, so that is completed here as a node would complete it.
         let declared =
             fit.meaning.clone().or_else(|| Meaning::declared_in(fit.data.as_ref()?)).unwrap_or_default();
-        let (columns, terms, meaning, obstacle) = match fit.data.as_ref().map(api::Opaque::read) {
-            Some(Ok(Reading { columns, terms, meaning, .. })) => {
+        let reading = fit.data.as_ref().and_then(|data| data.read::<Reading>().ok());
+        let is_foreign = reading.is_none();
+        let (columns, terms, meaning, obstacle) = match reading {
+            Some(Reading { columns, terms, meaning, .. }) => {
                 let meaning = if meaning.response.is_empty() { columns.meaning(&model) } else { meaning };
                 (columns, terms, meaning.of(&fit), None)
             }
-            _ => {
+            None => {
                 let (meaning, covariates) =
                     (declared.of(&fit), Mean::model(fit.inference.mean.as_ref()).covariates);
                 let mut columns = ColumnOptions::of(&meaning);
                 columns.effects = columns.effects.or_else(|| fit.effects.clone());
                 let obstacle = obstacle(&meaning);
+                let covariates = covariates.iter().map(|it| without_brackets(it).into()).collect();
                 (columns, Terms { covariates, ..Terms::default() }, meaning, obstacle)
             }
         };
-        Ok(Self { model, columns, terms, mean: fit.inference.mean, meaning, obstacle })
+        Ok(Self { model, columns, terms, mean: fit.inference.mean, meaning, is_foreign, obstacle })
     }
 
     /// Refuses a fit that has such an obstacle.
@@ -157,6 +164,21 @@ impl SavedFit {
             "the fit {why}; use it where it was made, give its parameters as flags, or fit again"
         )))
     }
+}
+
+/// A fit of Python or R names a factor's levels and a formula's terms as if they were columns.
+fn with_advice_on_terms(error: Error, terms: &Terms) -> Error {
+    let is_lacking = |term: &&String| error.message.starts_with(&format!("no column is named `{term}`"));
+    let Some(term) = terms.covariates.iter().find(is_lacking) else { return error };
+    invalid(format!(
+        "the fit's mean has the term `{term}`, which is no column of this data. The shell cannot compute the factors and \
+         formulas of Python or R; use the fit where it was made, or give its parameters as flags"
+    ))
+}
+
+/// Every client sends a covariate such as `lon` as `(lon)`, so that the cluster does not take it for a coordinate.
+fn without_brackets(covariate: &str) -> &str {
+    covariate.strip_prefix('(').and_then(|it| it.strip_suffix(')')).unwrap_or(covariate)
 }
 
 fn obstacle(meaning: &Meaning) -> Option<String> {

@@ -158,6 +158,7 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
             terms: Terms::default(),
             mean: None,
             meaning: Default::default(),
+            is_foreign: false,
             obstacle: None,
         },
     };

@@ -5,10 +5,14 @@ use axum::Json;
 
 use super::errors::Reply;
 use super::extract::{Bearer, Document};
+use crate::blocking;
 
 /// Check that some of a fit's parameters mean the same in another model. A refusal names the mismatch.
 #[utoipa::path(post, path = "/v1/transfers", tag = "fits", request_body = Transfer,
     responses((status = OK, body = Transferred)))]
 pub async fn check_transfer(_: Bearer, Document(asked): Document<Transfer>) -> Reply<Transferred> {
-    asked.from.transfer(asked.parameters.iter().map(String::as_str), &asked.to).map(Json)
+    // Long expressions can take a tenth of a second.
+    blocking(move || asked.from.transfer(asked.parameters.iter().map(String::as_str), &asked.to))
+        .await
+        .map(Json)
 }
