@@ -15,3 +15,6 @@ Each comes from reading or from one sighting, by independent testing or review o
 | After refusing 99 million rows, a node worked for 14 s more | seen once |
 | A killed first start leaves a `ledger.part.*` behind | seen |
 | Stand-in threads pass the limit of one worker for each 384 MiB | reading |
+| A validation scores rows that are set aside if under three rows are left, or if those all have one value | seen |
+| A validation leaves out sound rows if the precise ones are nearly constant, 10,000 times less noisy, and the fit has collapsed onto them. It prints their number | reading |
+| R's `readRDS(f)$parameters`, and bare `Parameters` that an earlier Python pickled, are not checked in a new session that has not met their fit | reading |

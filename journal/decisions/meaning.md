@@ -31,7 +31,7 @@ A wrong guess: that only the shell's own fits were given to `--fit`, so that any
 A search now saves its dataset's axes, and the cluster declares those. Earlier Python and R also declared nothing, but they named their fits, and so a named fit without a declaration is refused.
 
 R's predictions could have had their scale in a column, which `merge()` keeps. But that changes every prediction's columns, and is lost when columns are chosen.
-So it is an attribute that is always set, five methods carry it, and a prediction without it is refused.
+So it is an attribute that is always set, five methods carry it, and a prediction without it is refused. One that an earlier release saved is known by its `error_bound`, which went wherever its mark did.
 
 ## Scores
 
@@ -41,6 +41,7 @@ It keeps sums for each binary exponent of the noise, as only all the rows tell w
 
 The cut is the first gap of 100 times in the noise, beyond the variance of the values below it. That alone would score rows whose huge noises rise in small steps, so 10,000 times that variance is a cut too. `covariance::trust` was the first choice, but by its rule it compares every row with the least noisy twentieth.
 Under noise that grows with the value, it would leave the highest sound rows unscored. The search for a shift keeps its own rule, since a change to that would change fits.
+That first rule [dropped sound rows](../runs/review-of-meaning.md) where the most precise ones were nearly constant. So the variance is now also that of their predictions, constant rows make no cut, and rows that are really noisy need a gap of 10,000.
 
 Folds are still dealt by each client, as each follows its own seed. Python and R now need the cluster for scores; a Python validation keeps those that it has.
 
