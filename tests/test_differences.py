@@ -1,5 +1,7 @@
 """Finite differences over plain HTTP. Answers at very near points are in line, and each is within its bound."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 import reference
@@ -67,6 +69,37 @@ def test_a_near_point_that_is_sent_again_takes_effect_once(running):
     assert [cluster.submit(fit, PATH[1], key="near") for _ in range(2)] == [1, 1]
     assert cluster.result(fit, 1)["report"]["smoothed_from"] == 0
     assert refusal(cluster.submit, fit, PATH[2], key="near").status == 409
+
+
+def test_tries_of_a_near_point_that_race_take_effect_once(running):
+    """A try that comes late may choose other neighbours than the first did."""
+    cluster, _ = running
+    fit = cluster.new_fit(cluster.upload("".join(CSV.splitlines(keepends=True)[:41])))
+    with ThreadPoolExecutor(8) as pool:
+        for seq in range(40):
+            point = stepped("range", 0.01 * (seq // 2) + 1e-8 * (seq % 2))
+            assert set(pool.map(cluster.submit, [fit] * 8, [point] * 8, [0] * 8, [f"race-{seq}"] * 8)) == {seq}
+
+
+def test_a_near_point_finds_its_neighbour_after_earlier_ones_went_to_the_disk(tmp_path):
+    with Cluster(3, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(CSV))
+        cluster.evaluate(fit, stepped("range", 0.1))
+        # The ledger moves all results to the disk once it has a megabyte of them.
+        other = cluster.new_fit(cluster.upload("".join(CSV.splitlines(keepends=True)[:21])))
+        for _ in range(10):
+            cluster.evaluate(other, POINT, predict={"x": [0.5] * 4096, "y": [0.5] * 4096})
+        # Each goes to another node, which must learn from the ledger what came before.
+        answers = [cluster.evaluate(fit, point, nth % 3) for nth, point in enumerate(PATH[:4])]
+        assert [it["report"].get("smoothed_from") for it in answers] == [None, 1, 1, 1]
+
+
+@pytest.mark.parametrize("step, bases", [(1e-6, [None] * 3), (1e-9, [3] * 3)])
+def test_the_points_of_a_fine_scan_do_not_wait_for_each_other(running, step, bases):
+    cluster, dataset = running
+    fit = cluster.new_fit(dataset)
+    seqs = [cluster.submit(fit, stepped("range", nth * step)) for nth in range(8)]
+    assert [cluster.result(fit, seq)["report"].get("smoothed_from") for seq in seqs[5:]] == bases
 
 
 def test_a_batch_has_the_same_bits_as_a_loop_though_the_leader_is_lost(tmp_path):

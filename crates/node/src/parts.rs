@@ -26,6 +26,7 @@ pub struct Node {
     pub retries: Family<[(&'static str, &'static str); 1], Counter>,
     pub(super) anchors: super::anchors::Anchors,
     pub(super) variances: super::variances::KeptVariances,
+    pub(super) recent_points: super::neighbours::RecentPoints,
     pub(super) endpoint: Endpoint,
     pub(super) executor: Executor<super::evaluating::Evaluating>,
     /// The memory for the factors of all its evaluations.

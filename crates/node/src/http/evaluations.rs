@@ -69,14 +69,14 @@ pub async fn submit(
     let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
     let submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
     let Some(columns) = apart else {
-        let asked = submission.request.clone();
-        let submission = Box::pin(neighbours::tied(by, (&caller, &fit), submission)).await?;
+        let (asked, recent) = (submission.request.clone(), &app.node.recent_points);
+        let submission = Box::pin(neighbours::tied(by, (&caller, &fit), recent, submission)).await?;
         return match (app.ledger.submit(&caller, key.clone(), id, submission).await, key) {
             // An earlier try of this request may have just taken effect, with other neighbours.
             (Err(reused @ ledger::Error::KeyReused), Some(key)) => {
                 again(&app.ledger.evaluation_by_key(&caller, key).await?.ok_or(reused)?, id, &asked)
             }
-            (submitted, _) => show(&submitted?).map(Json),
+            (submitted, _) => show(&submitted.inspect(|it| recent.note(it))?).map(Json),
         };
     };
     let with = |sites: Upload| Submission { sites: Some(NewSites::File(sites.into())), ..submission.clone() };

@@ -2,30 +2,38 @@
 
 use api::{NewEvaluation, Precision};
 use covariance::{Model, Role};
+use itertools::Itertools;
 use ledger::EvaluationState;
 
-use crate::records::{self, Asked, Neighbours, Saved};
+use crate::records::{Asked, Neighbours, Saved};
 
 /// Points are neighbours within this [distance]. Over a longer step the noise is small beside the change.
 const REACH: f64 = 3e-4;
 /// Over a step this short, a gradient predicts the change far better than the noise allows it to be measured.
 pub const SHORT_STEP: f64 = 1e-5;
+/// Over a step this short, noise swamps the change.
+const TINY_STEP: f64 = 1e-7;
 /// The longest step that is taken for a finite difference, if it changes one parameter, two, or more. It may change several
 /// if the optimizer has other coordinates, such as a total variance and a share.
-const LONGEST_DIFFERENCES: [f64; 3] = [REACH, SHORT_STEP, 1e-7];
+const LONGEST_DIFFERENCES: [f64; 3] = [REACH, SHORT_STEP, TINY_STEP];
+/// So many steps in a row make a scan. A finite difference of five points has one fewer.
+const SCAN_STEPS: usize = 5;
+/// The most that one step of a scan is of the next, or the next of it. It allows powers of ten.
+const SCAN_RATIO: f64 = 16.0;
 /// A variance that is zero, or nearly so, has its changes measured against this share of all the variances.
 const LEAST_SHARE: f64 = 0.01;
 
 /// A request for a log-likelihood, with no prediction.
+#[derive(Clone)]
 pub struct Point {
     pub model: Model,
-    /// The request without its parameters and its gradient.
-    options: serde_json::Value,
+    /// Of the request without its parameters and its gradient.
+    options: blake3::Hash,
     /// The places of the parameters that it asks for the gradient by.
     asked_gradient: Vec<usize>,
     /// Those that it has the gradient by, or is expected to.
     gradient: Vec<usize>,
-    is_tied: bool,
+    tie: Option<Neighbours>,
 }
 
 impl Point {
@@ -43,53 +51,80 @@ impl Point {
         let finds_all = asked_gradient.is_empty() && neighbours.is_some_and(|it| it.gradient.is_none());
         let gradient = if finds_all { (0..model.values().len()).collect() } else { asked_gradient.clone() };
         let options = NewEvaluation { parameters: Default::default(), gradient: None, ..request.clone() };
-        let options = serde_json::to_value(options).ok()?;
-        Some(Self { model, options, asked_gradient, gradient, is_tied: neighbours.is_some() })
+        let options = blake3::hash(&serde_json::to_vec(&options).ok()?);
+        Some(Self { model, options, asked_gradient, gradient, tie: *neighbours })
     }
 
     pub fn asks_for_gradient(&self) -> bool {
         !self.asked_gradient.is_empty()
     }
 
-    /// The point of an `earlier` evaluation, if that has the same options, is within reach and has not failed.
-    pub fn in_reach(&self, earlier: &ledger::Evaluation) -> Option<Self> {
-        let mut point = Self::new(&records::decode(&earlier.request).ok()?)?;
-        let is_alike = point.options == self.options && point.model.names().eq(self.model.names());
-        if !is_alike || distance(&point.model, &self.model) > REACH {
-            return None;
-        }
-        match &earlier.state {
+    /// Whether an `earlier` point has the same options and is within reach.
+    pub fn reaches(&self, earlier: &Self) -> bool {
+        self.is_like(earlier) && distance(&earlier.model, &self.model) <= REACH
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        other.options == self.options && other.model.names().eq(self.model.names())
+    }
+
+    /// The point as its evaluation's `state` shows it: nothing if it has failed, and with no gradient if it found none.
+    pub fn after(mut self, state: &EvaluationState) -> Option<Self> {
+        match state {
             EvaluationState::Failed(_) => return None,
             EvaluationState::Saved(answer) if Saved::read(answer).ok()?.any_gradient().is_none() => {
-                point.gradient.clear();
+                self.gradient.clear();
             }
             _ => {}
         }
-        Some(point)
+        Some(self)
     }
 
-    /// Its neighbours among the `earlier` points in reach, which are in order, each with its place in the fit.
-    pub fn neighbours(&self, earlier: &[(u64, Self)]) -> Option<Neighbours> {
-        let (base, nearest) = self.nearest(earlier.iter())?;
+    /// Its neighbours among the `recent` points of its fit, which are in order, each with its `seq`.
+    pub fn neighbours(&self, recent: &[(u64, Self)]) -> Option<Neighbours> {
+        let earlier = Vec::from_iter(recent.iter().filter(|(_, it)| self.reaches(it)));
+        let (base, nearest) = self.nearest(earlier.iter().copied())?;
         let changed = |other: &Self| {
             let pairs = other.model.values().iter().zip(self.model.values()).enumerate();
             Vec::from_iter(pairs.filter(|(_, (a, b))| a != b).map(|(place, _)| place))
         };
         let step = changed(nearest);
         // A point that is asked for again keeps its answer, but only where differences are being taken.
-        if step.is_empty() && !earlier.iter().any(|(_, it)| it.is_tied) {
+        if step.is_empty() && !earlier.iter().any(|(_, it)| it.tie.is_some()) {
             return None;
         }
         let serves = |it: &Self| {
             !it.gradient.is_empty()
                 && step.iter().chain(&changed(it)).all(|place| it.gradient.contains(place))
         };
-        let gradient = self.nearest(earlier.iter().filter(|(_, it)| serves(it))).map(|(seq, _)| *seq);
+        let gradient =
+            self.nearest(earlier.iter().copied().filter(|(_, it)| serves(it))).map(|(seq, _)| *seq);
+        // If each point of a scan waited for the one before, they could not run side by side. So they go without a base,
+        // or share one where noise would swamp their steps.
+        if self.continues_a_scan(recent) {
+            if distance(&nearest.model, &self.model) > TINY_STEP {
+                return None;
+            }
+            let shared = nearest.tie.filter(|tie| earlier.iter().any(|(seq, _)| *seq == tie.base));
+            if let Some(tie) = shared.filter(|tie| tie.gradient == gradient && gradient.is_some()) {
+                return Some(tie);
+            }
+        }
         // A simplex that has shrunk moves along all axes at once, and must not pay for a gradient.
         let longest = LONGEST_DIFFERENCES[step.len().clamp(1, LONGEST_DIFFERENCES.len()) - 1];
         let is_a_difference = distance(&nearest.model, &self.model) <= longest;
         let finds_its_own = if self.asks_for_gradient() { serves(self) } else { is_a_difference };
         (gradient.is_some() || finds_its_own).then_some(Neighbours { base: *base, gradient })
+    }
+
+    /// Whether it ends a row of points whose steps are all in one direction, each about as long as the one before.
+    fn continues_a_scan(&self, recent: &[(u64, Self)]) -> bool {
+        let before = recent.iter().rev().map(|(_, it)| it).filter(|it| self.is_like(it)).take(SCAN_STEPS);
+        let row = std::iter::once(self).chain(before).map(|it| it.model.values()).tuple_windows();
+        let steps = row.map(|(to, from)| Vec::from_iter(to.iter().zip(from).map(|(to, from)| to - from)));
+        let steps = Vec::from_iter(steps);
+        let is_even = |(a, b): (&f64, &f64)| a == b || (1.0 / SCAN_RATIO..=SCAN_RATIO).contains(&(a / b));
+        steps.len() == SCAN_STEPS && steps.iter().tuple_windows().all(|(a, b)| a.iter().zip(b).all(is_even))
     }
 
     /// Of equally near ones, the latest.
@@ -136,8 +171,7 @@ pub mod tests {
         for &values in path {
             let own = point(values, false, None);
             let earlier = (0..).zip(path.iter().zip(&chosen).map(|(&it, &tie)| point(it, false, tie)));
-            let earlier = Vec::from_iter(earlier.filter(|(_, it)| distance(&it.model, &own.model) <= REACH));
-            chosen.push(own.neighbours(&earlier));
+            chosen.push(own.neighbours(&Vec::from_iter(earlier)));
         }
         chosen.iter().map(|it| it.map(|it| (it.base, it.gradient))).collect()
     }
@@ -165,6 +199,13 @@ pub mod tests {
     fn a_small_simplex_and_a_repeated_point_find_no_gradient() {
         let path = [START, START.map(|it| it * (1.0 + 1e-6)), START, stepped(START, 3, 0.005)];
         assert_eq!(ties(&path), [None; 4]);
+    }
+
+    #[test]
+    fn the_points_of_a_scan_do_not_wait_for_each_other() {
+        let scan = |step| ties(&Vec::from_iter((0..9).map(|nth| stepped(START, 0, f64::from(nth) * step))));
+        assert_eq!(scan(1e-5)[5..], [None; 4]);
+        assert_eq!(scan(1e-8)[4..], [Some((3, Some(1))); 5]);
     }
 
     #[test]

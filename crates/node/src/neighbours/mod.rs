@@ -8,6 +8,7 @@
 //! changes a bit. See `journal/bugs/own-optimizers.md`.
 
 mod choice;
+mod recent;
 mod smoothing;
 
 use std::time::Duration;
@@ -17,26 +18,25 @@ use ledger::{Caller, Demand, EvaluationState, Ledger, Role, Run, Submission};
 use likelihood::{Machine, Verdict};
 
 use self::choice::Point;
+pub use self::recent::RecentPoints;
 use self::smoothing::Answered;
 use super::build::BUILD_MARK;
 use super::pricing;
 use super::records::{self, Asked, Neighbours, Saved};
-
-/// A point looks for its neighbours among this many before it. Central differences of 20 parameters take 41.
-const WINDOW: u64 = 64;
 
 /// The same `submission` to a `fit`, but tied to its neighbours if it has any. It then waits for their answers, and finds the
 /// gradient if none of them does.
 pub async fn tied(
     (ledger, machine): (&Ledger, Machine),
     (caller, fit): (&Caller, &ledger::Fit),
+    recent: &RecentPoints,
     submission: Submission,
 ) -> Result<Submission, api::Error> {
     let asked: Asked = records::decode(&submission.request)?;
-    let Some(point) = Point::new(&asked).filter(|_| fit.submitted > 0) else { return Ok(submission) };
-    let (earlier, _) = ledger.evaluations(caller, fit.id, fit.submitted.saturating_sub(WINDOW)).await?;
-    let earlier = Vec::from_iter(earlier.iter().filter_map(|it| Some((it.seq, point.in_reach(it)?))));
-    let Some(neighbours) = point.neighbours(&earlier) else { return Ok(submission) };
+    let Some(point) = Point::new(&asked) else { return Ok(submission) };
+    let Some(neighbours) = choose(ledger, (caller, fit), recent, &point).await? else {
+        return Ok(submission);
+    };
     // An earlier release would refuse such a request.
     if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
         return Ok(submission);
@@ -53,6 +53,25 @@ pub async fn tied(
     tied.demand.awaits = tied.demand.awaits.max(Some(neighbours.base)).max(neighbours.gradient);
     tied.request = records::encode(&asked.with_neighbours(Some(neighbours)));
     Ok(tied)
+}
+
+/// The neighbours of a `point`. The outcomes of earlier points are read only if their requests show that it may have some.
+async fn choose(
+    ledger: &Ledger,
+    (caller, fit): (&Caller, &ledger::Fit),
+    recent: &RecentPoints,
+    point: &Point,
+) -> Result<Option<Neighbours>, ledger::Error> {
+    let mut earlier = recent.of(ledger, (caller, fit)).await?;
+    let nth = earlier.iter().position(|(_, it)| point.reaches(it));
+    let Some(nth) = nth.filter(|_| point.neighbours(&earlier).is_some()) else { return Ok(None) };
+    let wanted = earlier[nth].0..fit.submitted;
+    earlier.truncate(nth);
+    let read = |it: &ledger::Evaluation| {
+        earlier.extend(recent::point_of(it).and_then(|point| Some((it.seq, point.after(&it.state)?))));
+    };
+    recent::for_each(ledger, (caller, fit.id), wanted, read).await?;
+    Ok(point.neighbours(&earlier))
 }
 
 /// Whether this `verdict` would cost a `run` its answer, perhaps only because of a gradient that nobody asked for. The run
