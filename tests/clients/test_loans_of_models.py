@@ -35,6 +35,17 @@ def test_a_loop_of_models_stays_within_a_small_quota(own):
             model.fit(fixed=POINT).delete()
 
 
+def test_a_model_that_was_refused_a_fit_gets_one_once_there_is_room(own):
+    own.request("POST", "/v1/quotas", {"fits": 1})
+    with cholla.Cluster(own.urls, own.request("POST", "/v1/tokens", {"name": "ann"})["token"]) as analyst:
+        model = make(analyst, 0)
+        fit = model.fit(fixed=POINT)
+        with pytest.raises(cholla.OverQuota):
+            model.loglik(POINT)
+        fit.delete()
+        assert np.isfinite(model.loglik(POINT))
+
+
 def test_what_can_be_come_back_to_stays(own):
     twin, named, submitted = make(own, 0), make(own, 1).dataset, make(own, 2).submit(fixed=POINT)
     fit, pickled = pickle.dumps(make(own, 3).fit(fixed=POINT)), pickle.dumps(make(own, 4))

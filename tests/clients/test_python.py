@@ -74,6 +74,24 @@ def test_worker_processes_get_their_own_answers(run):
     run(sys.executable, "-c", session, PYTHONPATH="clients/python/src")
 
 
+def test_worker_processes_evaluate_in_their_parents_fit(run):
+    """Otherwise the differences that scipy's `workers` takes are noise."""
+    session = """if True:
+        import cholla, multiprocessing
+        make = lambda: cholla.Model.from_arrays([[0, 0], [0, 1], [1, 0]], [1, 2, 4], intercept=False)
+        forked, spawned, points = make(), make(), [[variance, 1, 1, 1] for variance in range(2, 6)]
+        def inherited(point):
+            return forked.loglik(point)
+        for start, model, work in ("fork", forked, inherited), ("spawn", spawned, spawned.loglik):
+            with multiprocessing.get_context(start).Pool(2) as pool:
+                model.loglik([1, 1, 1, 1])
+                pool.map(work, points)
+        fits = [it["id"] for it in forked.cluster.request("GET", "/v1/fits")["fits"]]
+        assert [len(forked.cluster.request("GET", f"/v1/fits/{it}/evaluations")["evaluations"]) for it in fits] == [5, 5]
+    """
+    run(sys.executable, "-c", session, PYTHONPATH="clients/python/src")
+
+
 def test_scipy_finds_the_same_maximum(model, fit):
     def objective(logs):
         variance, scale, nugget = np.exp(logs)
@@ -81,6 +99,13 @@ def test_scipy_finds_the_same_maximum(model, fit):
 
     found = minimize(objective, np.log([1, 0.1, 0.1]), method="L-BFGS-B", options={"eps": 1e-4, "ftol": 1e-7})
     assert -found.fun == pytest.approx(fit.loglik, abs=0.01)
+
+
+def test_the_bounds_hold_the_peak_of_sites_in_distant_towns(survey, connection):
+    towns = cholla.Model(survey.assign(x=survey.x + 3000 * (survey.y > 0.5)), covariates=["height", "slope"], cluster=connection)
+    peak = towns.fit(fixed={"smoothness": 0.5})
+    found = minimize(towns.negative_loglik_and_gradient, POINT, jac=True, bounds=towns.covariance.bounds)
+    assert -found.fun > peak.loglik - 0.01
 
 
 def test_a_fit_is_summarized_and_drawn(model, fit):

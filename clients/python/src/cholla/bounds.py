@@ -17,6 +17,7 @@ from .records import Transform
 EARTH_RADIUS_KM = 6371.0
 # The median of the square of a standard normal variable.
 MEDIAN_SQUARE = 0.455
+SAMPLED_GAPS = 1000
 
 
 def by_name(data: Data, transform: Transform | None, names: tuple[str, ...]) -> dict[str, tuple[float, float]]:
@@ -33,11 +34,11 @@ def by_name(data: Data, transform: Transform | None, names: tuple[str, ...]) -> 
     # A few wild values must not raise the lower ends. And with a large shift the logarithms vary far less.
     low = (by_kind.median().min() / MEDIAN_SQUARE or by_kind.mean().min()) / (100 if transform else 1)
     high = by_kind.mean().max()
-    diameter, duration = _diameter(table, data.axes.geographic), np.ptp(table["time"]) if data.marks.time else np.nan
     known |= {"variance": (1e-3 * low, 1e3 * high), "nugget": (1e-6 * low, 4 * high)}
-    known["range"] = diameter / rows, 100 * diameter
+    known["range"] = _ranges(_sites(table, data.axes.geographic))
     known |= dict.fromkeys(("effect_variance", "static_variance", "drift_variance"), (0.0, 100 * high))
-    known |= dict.fromkeys(("time_range", "drift_range"), (duration / rows, 100 * duration))
+    if data.marks.time:
+        known |= dict.fromkeys(("time_range", "drift_range"), _ranges(table[["time"]].to_numpy(float)))
     known["scale"] = 1e-2 * np.sqrt(low / high), 1e2 * np.sqrt(high / low)
     return {name: known[stem] for name in names if (stem := re.sub(r"\d+$", "", name)) in known}
 
@@ -52,11 +53,22 @@ def _residuals(data: Data, table: pd.DataFrame, values: NDArray[np.float64]) -> 
     return residuals
 
 
-def _diameter(table: pd.DataFrame, is_geographic: bool) -> float:
-    """Of the box round the sites."""
+def _ranges(places: NDArray[np.float64]) -> tuple[float, float]:
+    """The least and the greatest range for rows at these places. In tight clusters, the least follows their spacing."""
+    from scipy.spatial import KDTree  # type: ignore[import-untyped, unused-ignore]  # slow to import
+
+    diameter = float(np.linalg.norm(np.ptp(places, axis=0)))
+    distinct = pd.DataFrame(places).drop_duplicates().to_numpy()
+    gaps, _ = KDTree(distinct).query(distinct[:: len(distinct) // SAMPLED_GAPS + 1], k=[2])
+    return min(diameter / len(places), float(np.median(gaps)) / 4), 100 * diameter
+
+
+def _sites(table: pd.DataFrame, is_geographic: bool) -> NDArray[np.float64]:
+    """As points in space."""
+    sites: NDArray[np.float64]
     if is_geographic:
         lon, lat = np.radians(table[["lon", "lat"]].to_numpy(float)).T
         sites = EARTH_RADIUS_KM * np.c_[np.cos(lat) * np.cos(lon), np.cos(lat) * np.sin(lon), np.sin(lat)]
     else:
         sites = table.filter(["x", "y", "z"]).to_numpy(float)
-    return float(np.linalg.norm(np.ptp(sites, axis=0)))
+    return sites

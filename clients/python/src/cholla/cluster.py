@@ -238,16 +238,18 @@ class Cluster:
 
         return b"".join(map(piece, range(0, size, PIECE_BYTES)))
 
-    def request(self, method: str, path: str, body: Any = None, *, decode: Callable[[Any], Any] = lambda it: it) -> Any:
+    def request(
+        self, method: str, path: str, body: Any = None, *, decode: Callable[[Any], Any] = lambda it: it, key: str | None = None
+    ) -> Any:
         """Any request of the HTTP API. Bytes are sent as CSV, and other bodies as JSON.
 
-        It is repeated from node to node under one idempotency key, so it takes effect once.
+        It is repeated from node to node under one idempotency `key`, by default a new one, so it takes effect once.
         It is also repeated if `decode`, which is applied to the answer, raises an error that is `retryable`.
         """
         headers = {
             "Authorization": f"Bearer {self._token}",
             "Content-Type": "text/csv" if isinstance(body, bytes | Body) else "application/json",
-            "Idempotency-Key": uuid.uuid4().hex,
+            "Idempotency-Key": key or uuid.uuid4().hex,
         }
         if body is not None and not isinstance(body, bytes | Body):
             # A request's length is limited, and an escaped letter would take six bytes.

@@ -282,7 +282,8 @@ class Model:
         return self._data.axes.unit
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: value for name, value in self.__dict__.items() if name not in ("_placement", "_table")}
+        state = {name: value for name, value in self.__dict__.items() if name not in ("_placement", "_table")}
+        return state | ({"_ticket": replace(self._ticket, fit=self._placement.fit)} if "_placement" in vars(self) else {})
 
     def _without_token(self) -> Self:
         """A local cluster's token is kept for worker processes. It is worthless once this session has ended."""
@@ -372,6 +373,7 @@ class Model:
 
         Default finite differences work, since the cluster brings the answers at very near points into line. Search on the
         logarithms of the parameters, or else within `covariance.bounds`. `negative_loglik_and_gradient` takes far fewer evaluations.
+        For a Hessian by differences, step by a thousandth of each parameter or more.
         """
         if is_table(parameters):
             return -self.logliks(self._batch(parameters), progress=False)

@@ -1,16 +1,19 @@
 """Where a model's data is. A model that was saved or pickled finds itself a cluster when it first needs one."""
 
+import multiprocessing
 import os
 import sys
 import time
 import uuid
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from weakref import WeakValueDictionary, ref
 
 from .bodies import Parts
-from .cluster import FIRST_ANSWER_SECONDS, Cluster, default_cluster
+from .cluster import FIRST_ANSWER_SECONDS, Cluster, default_cluster, on_loan
+from .errors import ChollaError, NotFound
 from .series import Series
 
 
@@ -21,10 +24,31 @@ class Placement:
     cluster: Cluster
     dataset: str
     loan: str | None = None
+    # With this idempotency key, workers that were forked before the series was opened get the same fit.
+    _key: str = field(default_factory=lambda: uuid.uuid4().hex)
 
     @cached_property
     def series(self) -> Series:
-        return Series(self.cluster, self.dataset, self.loan)
+        """A program and its workers share it, since finite differences work only within one fit."""
+        try:
+            fit = self.cluster.request("POST", on_loan("/v1/fits", self.loan), {"dataset": self.dataset}, key=self._key)
+        except ChollaError:
+            # A refusal may be final for its key.
+            self._key = uuid.uuid4().hex
+            raise
+        return Series(self.cluster, self.dataset, fit=fit)
+
+    @property
+    def fit(self) -> str | None:
+        """The id of the series' fit, once it has been opened."""
+        return self.series.id if "series" in vars(self) else None
+
+    def join(self, fit: str) -> None:
+        """Continues another process's series, if its `fit` is still open, on the same data."""
+        with suppress(NotFound):
+            found = self.cluster.request("GET", f"/v1/fits/{fit}")
+            if found["dataset"] == self.dataset and found["state"] == "open":
+                self.series = Series(self.cluster, self.dataset, fit=found)
 
     def keep(self) -> None:
         """Never ends the loan."""
@@ -37,10 +61,12 @@ class Ticket:
 
     Attributes:
         cluster: The one to try first. Unless it answers, the default is used.
+        fit: That of the placement's series, for a worker process to join.
     """
 
     cluster: Cluster | None
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
+    fit: str | None = None
 
     def redeem(self, csv: Callable[[], Parts]) -> Placement:
         """A worker process gets a new copy of its model with every task, and uploads the data only for the first."""
@@ -50,6 +76,8 @@ class Ticket:
             placement = self.place(
                 self.cluster if self.cluster and self.cluster.answers() else default_cluster(), csv()
             )
+        if self.fit and self.fit != placement.fit and multiprocessing.parent_process():
+            placement.join(self.fit)
         _latest = placement
         return placement
 

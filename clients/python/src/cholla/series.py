@@ -25,9 +25,10 @@ def progress_bar(show: bool | None, **options: Any) -> "tqdm[Any]":
 
 
 class Series:
-    def __init__(self, cluster: Cluster, dataset: str, loan: str | None = None) -> None:
+    def __init__(self, cluster: Cluster, dataset: str, loan: str | None = None, fit: Any = None) -> None:
+        """Opens a fit, unless it is given one."""
         self._cluster = cluster
-        fit = cluster.request("POST", on_loan("/v1/fits", loan), {"dataset": dataset})
+        fit = fit or cluster.request("POST", on_loan("/v1/fits", loan), {"dataset": dataset})
         self.id: str = fit["id"]
         self._awaits_anchor: bool = fit["n"] >= LEARNING_SITES
 
