@@ -94,6 +94,9 @@ def test_old_folders_open_and_their_work_goes_on(archive, tmp_path):
         assert optimized["state"] == "done" or optimized["error"]["retryable"], optimized
         if "anchored" in answers:
             assert cluster.result(answers["anchored"], 2)["state"] == "saved"
+        if "near" in answers:
+            # It was submitted last, and may have been under way. Its neighbours' answers are the earlier release's.
+            assert cluster.result(answers["near"], 3)["report"]["smoothed_from"] == 0
 
         # The folders now hold both what was converted and what this release wrote.
         cluster.kill_all()

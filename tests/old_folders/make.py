@@ -109,6 +109,14 @@ def work_in_parts(cluster, answers):
     send(cluster, answers["unfinished"], split(3), [1, 3])
 
 
+def near_points(cluster, dataset):
+    """A fit with a point, a near one that finds the gradient for their sake, and a near one that uses it."""
+    fit = cluster.new_fit(dataset)
+    answers = [cluster.evaluate(fit, POINT | {"range": POINT["range"] + step}) for step in (0, 1e-8, -1e-8)]
+    assert [it["report"].get("smoothed_from") for it in answers] == [None, 0, 0]
+    return fit
+
+
 def point_on_lattice(step):
     return {"variance": 2.0, "range": 30.0 + step, "smoothness": 0.5, "nugget": 0.2}
 
@@ -127,6 +135,7 @@ def make(cluster):
     finished_work(cluster, "bob", 2, answers)
     work_in_parts(cluster, answers)
     anchored = richer_work(cluster, answers)
+    near = near_points(cluster, large)
 
     answers["backed_up_busy"] = cluster.new_fit(large)
     for step in range(24):
@@ -145,15 +154,17 @@ def make(cluster):
     paths += [f"/v1/fits/{fit}/evaluations/{seq}" for fit in answers["open"] for seq in range(12)]
     paths += [f"/v1/fits/{optimizing}/evaluations/0"]
     paths += [f"/v1/fits/{anchored}/evaluations/{seq}" for seq in range(2)]
+    paths += [f"/v1/fits/{near}/evaluations/{seq}" for seq in range(3)]
     answers["got"] = {path: cluster.request("GET", path) for path in paths}
     for step in range(12):
         cluster.submit(busy, point(step), **SLOW)
     cluster.submit(busy, POINT, predict={"x": [0.5], "y": [0.5]}, **SLOW)
     cluster.submit(anchored, point_on_lattice(2))
+    cluster.submit(near, POINT | {"nugget": POINT["nugget"] + 1e-8})
     assert cluster.request("GET", f"/v1/fits/{optimizing}")["state"] == "running"
     assert [it["state"] for it in history(cluster, busy)[-2:]] == ["queued"] * 2
     cluster.kill_all()
-    return answers | {"busy": busy, "optimizing": optimizing, "anchored": anchored}
+    return answers | {"busy": busy, "optimizing": optimizing, "anchored": anchored, "near": near}
 
 
 def anonymous(member):
