@@ -22,13 +22,15 @@ The details each answer a way in which a simpler rule would fail. Most were reas
 - **The change is a parabola's,** with Fisher's information. With a straight line, a Hessian by differences would silently be zero.
 - **A move after a long step may use only a quarter of the promise.** The short steps that follow inherit it, and one of those that could not be moved would give a wild slope.
 - **A move must be within the two answers' bounds.** Otherwise the prediction is worse than the answer, as it is where a small matrix is factored in double.
-- **Only a step along one or two axes, or of under 1e-7, causes a gradient.** A simplex moves along all axes, so it pays one read of the ledger for each point, and no more.
+- **Only a step along one or two axes, or of under 1e-7, causes a gradient.** A simplex moves along all axes, so it pays nothing: the node keeps the fit's latest points, and reads the ledger only for a point that has neighbours.
   The first limit was 1e-5, which was too wide. An ordinary Nelder-Mead search then had its last 5 points smoothed. One whose nugget went to zero had 417, and took 798 evaluations, against 492 with the noise and 680 in all double.
   With 1e-7 the ordinary search has the bits that it had. The other still takes 741: its simplex collapses along all but the flat axis, and the noise used to end it early.
 - **A variance counts as at least 1% of all variances.** Otherwise a step of 1e-8 from a nugget of 0 or 1e-6 would not be near. The cost is that a scan of very small nuggets finds a gradient that it cannot use.
 - **The neighbours are saved with the request,** and the point waits for them as a batch's points wait for an anchor. So a batch has the bits of a loop, also after a loss. They are no part of the question, so a repeated idempotency key ignores them.
 - **A gradient that nobody asked for never costs an answer.** If the evaluation is then refused, or would not fit, it starts again without.
 - **Gradients are moved too,** since TNC takes their differences over 1e-8.
+
+A [review](../runs/review-of-own-optimizers.md) changed how neighbours are read, scans, Python's workers and the least range.
 
 The cluster's own search submits by another way, and is untouched.
 
@@ -73,4 +75,4 @@ trust-constr steps outside its bounds unless they say `keep_feasible`, and gave 
 - In raw units, a range of 5,000 m beside a variance of 1 hardly moves under L-BFGS-B or SLSQP, with any bounds and with a dense likelihood too. The manual says to search on logarithms.
 - At 30,000 sites with no nugget, a smoothness of 1.5 was answered in 5 s, and 10 was `not_positive_definite` at once, so that a search backs away. At 2.5 the whole factor is needed, which a small node refuses as `too_large`.
   That log-likelihood is finite, so minus infinity would be [a wrong number](../../tests/bugs/clients/clients_return_minus_infinity_for_a_finite_loglik.py). The error stays. The new bounds keep a search off a nugget of zero, though one of their corners was `too_large` too.
-- Python's worker processes each open a fit of their own, so differences that are spread over them are not smoothed. Threads, batches and R's workers share one.
+- A Python worker that makes a model of its own has a fit of its own, so differences that are spread over such workers are not smoothed.

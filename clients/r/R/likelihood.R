@@ -5,6 +5,7 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' For an optimizer or a sampler of your own. The mean's coefficients are profiled out.
 #' Default finite differences work, since the cluster brings the answers at very near points into line.
 #' Search on the logarithms of the parameters. The function also works in forked and socket workers.
+#' For a Hessian by differences, step by a thousandth of each parameter or more. The steps of nlm are too short.
 #'
 #' @inheritParams cholla
 #' @return A function of the parameters, by name or in order (`c(variance, range, smoothness, nugget)` for the Matern
