@@ -119,9 +119,11 @@ def test_a_batch_has_the_same_bits_as_a_loop_though_the_leader_is_lost(tmp_path)
 
 def test_a_near_point_is_answered_where_its_gradient_would_be_refused(running):
     cluster, _ = running
-    fit = cluster.new_fit(cluster.upload("".join(CSV.splitlines(keepends=True)[:301])))
+    # Double-double has no gradient beyond 2,000 rows. Repeats get there with a small matrix.
+    header, *rows = CSV.splitlines(keepends=True)
+    fit = cluster.new_fit(cluster.upload(header + "".join(rows[:300] * 7)))
     for smoothness in (3, 5):
-        point = POINT | {"smoothness": smoothness, "range": 0.3, "nugget": 0}
+        point = POINT | {"smoothness": smoothness, "range": 0.3, "nugget": 1e-9}
         assert cluster.evaluate(fit, point, gradient=True)["state"] == "failed"
         base, near = (cluster.evaluate(fit, point | {"range": 0.3 + step}) for step in (0, 1e-8))
         assert near["loglik"] == pytest.approx(base["loglik"], rel=1e-5)

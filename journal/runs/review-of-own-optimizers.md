@@ -34,7 +34,8 @@ A client that sends each point to another node still has the node read those in 
 - **An upgrade** from 2bd36ceb, node by node, with near points in flight. Nothing was smoothed until the last node had the new build.
 - **A gradient beyond the memory or the quota** cost no answer. **Racing tries** of one key took effect once.
 - **Optimizers,** at 1,000 sites. R's L-BFGS-B and Nelder-Mead reached the peak on logarithms and in raw units, and so did its BFGS in raw units. Its CG came within 2e-4, and ran out of iterations. Powell on logarithms came within 0.003.
-- The strict copies of the four cases fail at 2bd36ceb, that of the overflow by raising the error itself. No old test was changed.
+- The strict copies of the four cases fail at 2bd36ceb, that of the overflow by raising the error itself. The change touched no old test.
+  Its test of a refused gradient lost its premise when double-double got a gradient, and now has over 2,000 rows, with the same assertions.
 
 ## What stays
 
