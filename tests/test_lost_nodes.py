@@ -1,9 +1,17 @@
 """A lost node stays in the status and the metrics until it is back, or an operator forgets it."""
 
 import shutil
+import signal
+import sys
 import time
+from pathlib import Path
 
-from cluster import Cluster, cholla, members, metric, refusal, wait_until
+from builds import another_build
+from cluster import BINARY, Cluster, cholla, members, metric, refusal, wait_until
+
+sys.path.append(str(Path(__file__).parent / "bugs/lib"))
+
+from _storage_nodes import Nodes
 
 QUICK = ["--", "--failure-timeout=2"]
 
@@ -83,3 +91,38 @@ def test_a_replaced_machine_is_listed_until_it_is_forgotten_and_one_that_left_is
 
         cluster.restart(1)
         assert len(members(cluster)) == 4
+
+
+def test_a_third_node_is_missed_after_sigterm_but_not_after_the_command_to_leave():
+    with Nodes(4, seeds=3, flags=QUICK[1:]) as nodes:
+        nodes.found()
+        nodes.restart(3)
+        for node in 3, 2:
+            nodes.kill(node, sent=signal.SIGTERM)
+            assert nodes.processes[node].returncode == 0
+        assert list(lost(nodes, 0)) == [nodes.urls[2]] and is_quorum_at_risk(nodes, 0)
+
+        nodes.restart(2)
+        assert not lost(nodes, 0)
+        assert nodes.command("leave", nodes.ids()[2]).returncode == 0
+        assert nodes.processes[2].wait(60) == 0
+        assert not lost(nodes, 0) and not is_quorum_at_risk(nodes, 0)
+
+
+def test_a_node_that_dies_amid_an_upgrade_is_listed_at_its_end(monkeypatch):
+    with Nodes(1, seeds=1) as first, Nodes(3, seeds=3, flags=QUICK[1:]) as nodes:
+        first.found()
+        nodes.give(nodes.init(0, 1, 2))
+        with monkeypatch.context() as patch:
+            patch.setattr("_storage_nodes.BINARY", another_build(BINARY, first.log(0), first.directory))
+            nodes.start(2)
+        nodes.restart(0, 1)
+        nodes.await_ready(2)
+        assert refusal(nodes.request, "DELETE", "/v1/nodes/0").code == "not_found"
+
+        nodes.kill(2)
+        (shown,) = wait_until(lambda: nodes.status()["lost"], "the end of the upgrade")
+        assert shown["address"] == nodes.addresses[2] and is_quorum_at_risk(nodes, 0)
+        assert f"{shown['id']}  {shown['address']}" in nodes.command("status").stdout
+        nodes.restart(2)
+        assert not lost(nodes, 0)

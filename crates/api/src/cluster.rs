@@ -18,7 +18,7 @@ pub struct Status {
     pub can_lose: CanLose,
     /// The nodes that are alive.
     pub nodes: Vec<Node>,
-    /// The nodes that went without leaving, earliest first. Each stays until it is back or an operator forgets it.
+    /// The nodes that are lost, earliest first. Each stays until it is back or an operator forgets it.
     #[serde(default)]
     pub lost: Vec<LostNode>,
     /// Everyone's evaluations that wait for a gang.
@@ -110,14 +110,14 @@ pub struct FileAside {
     pub seconds_left: u64,
 }
 
-/// A node that went without leaving, and has not come back.
+/// A node that died, or whose SIGTERM left fewer than three, and that has not come back.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LostNode {
     /// The last id that it had.
     pub id: String,
     /// Where other nodes reached it.
     pub address: String,
-    /// Where clients reached it.
+    /// Where clients reached it. This and the zone are empty if it was lost under an earlier release.
     pub url: String,
     /// Its `--zone`, or else its host.
     pub zone: String,

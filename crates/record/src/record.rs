@@ -90,7 +90,7 @@ impl Member {
     }
 }
 
-/// A node that went without leaving, and has not come back.
+/// A node that died, or was stopped although the cluster needs it, and has not come back.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct LostNode {
     /// Its last incarnation, and its address.

@@ -45,7 +45,8 @@ pub async fn forget(Options { mut nodes, all, server }: Options, output: Output)
 pub fn describe(lost: &[LostNode]) -> String {
     let rows = lost.iter().map(|node| {
         let away = (UNIX_EPOCH + Duration::from_secs(node.since)).elapsed().unwrap_or_default();
-        [node.id.clone(), node.url.clone(), node.zone.clone(), HumanDuration(away).to_string()]
+        let place = if node.url.is_empty() { &node.address } else { &node.url };
+        [node.id.clone(), place.clone(), node.zone.clone(), HumanDuration(away).to_string()]
     });
     let table = titled(["LOST NODE", "URL", "ZONE", "AWAY FOR"], rows);
     format!(

@@ -15,11 +15,11 @@ pub(super) const RESTART: Stamp = 30_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Absence {
-    address: SocketAddr,
-    disk: DiskId,
+    pub(super) address: SocketAddr,
+    pub(super) disk: DiskId,
     memory: u64,
     /// After a restore or a recovery it is unknown, and counts from when the first node joins.
-    since: Option<Stamp>,
+    pub(super) since: Option<Stamp>,
 }
 
 impl State {

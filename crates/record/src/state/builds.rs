@@ -37,7 +37,9 @@ impl State {
 
     pub(super) fn adopt_format_22(&mut self) {
         self.adopt_format_20();
-        self.has_format_22 = true;
+        if !std::mem::replace(&mut self.has_format_22, true) {
+            self.list_earlier_losses();
+        }
     }
 
     /// The latest format whose rules are in force, and the command that put them so. Only a release that can read that

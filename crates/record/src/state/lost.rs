@@ -1,6 +1,8 @@
-//! The nodes that went without leaving. Each stays listed until it is back, or an operator forgets it.
+//! The nodes that died, or were stopped although the cluster needs them. Each stays listed until it is back, or an operator forgets it.
 //!
 //! The list is only shown to people. Admission has its own [absences](super::absences), which any newcomer can fill.
+
+use transport::Peer;
 
 use super::keys::Subject;
 use super::{State, require_operator};
@@ -9,6 +11,8 @@ use crate::{Error, Kind};
 
 /// Beyond this many, the earliest losses are forgotten.
 const MOST_LISTED: usize = 1024;
+/// With fewer nodes than this, one more loss stops the cluster.
+const NODES_TO_SPARE_ONE: usize = 3;
 
 impl State {
     pub(super) fn list_as_lost(&mut self, id: MemberId) {
@@ -28,6 +32,27 @@ impl State {
             self.lost.remove(0);
         }
         self.lost.push(lost);
+    }
+
+    /// For a member that has handed over and is about to go. Unless an operator told it to, it got a SIGTERM, as from a
+    /// machine that shuts down. It is listed if the cluster can then spare no other.
+    pub(super) fn list_if_missed(&mut self, id: MemberId) {
+        if !self.members[&id].is_dismissed && self.members.len() <= NODES_TO_SPARE_ONE {
+            self.list_as_lost(id);
+        }
+    }
+
+    /// For the end of an upgrade: lists the nodes that were lost before it, and whose places nobody has taken.
+    /// Only their addresses and folders are known, so the folder's id stands in for the node's.
+    pub(super) fn list_earlier_losses(&mut self) {
+        let lost = self.absences.iter().filter(|it| self.missing.contains(&it.address)).map(|it| LostNode {
+            peer: Peer { id: it.disk, address: it.address },
+            disk: it.disk,
+            url: String::new(),
+            zone: String::new(),
+            since: self.time_of_day_at(it.since.unwrap_or(self.now)),
+        });
+        self.lost = lost.collect();
     }
 
     /// A node is back if its folder is, or if a node with a new folder has its address. The folder comes first, because
@@ -90,7 +115,8 @@ mod tests {
         state.obey_leader(Command::Join(member(1000, None)));
         state.obey_leader(Command::Join(Member { disk: 3, ..member(7, None) }));
         state.obey_leader(Command::Evict(vec![3]));
-        state.obey_leader(Command::Leave(7));
+        state.obey_leader(Command::Join(member(8, None)));
+        state.obey_leader(Command::OfferToLeave(7));
         state.obey_leader(Command::Retire(7));
         assert_eq!((state.member(7), listed(&state)), (None, vec![1, 2]));
     }
@@ -138,9 +164,11 @@ mod tests {
 
     /// An earlier release could read neither the record nor the status.
     #[test]
-    fn nothing_is_listed_amid_an_upgrade() {
+    fn a_loss_amid_an_upgrade_is_listed_only_at_its_end() {
         let mut state = State::of((0..4).map(|id| member(id, None)));
         state.obey_leader(Command::Evict(vec![1]));
         assert!(state.lost.is_empty());
+        state.obey_leader(Command::AdoptFormat22);
+        assert_eq!(listed(&state), [1]);
     }
 }

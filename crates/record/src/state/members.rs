@@ -20,6 +20,9 @@ pub struct Enrolled {
     pub runs: BTreeSet<RunId>,
     pub drives: BTreeSet<FitId>,
     pub fetches: BTreeSet<Digest>,
+    /// Whether it is leaving because an operator told it to.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_dismissed: bool,
 }
 
 impl State {
@@ -53,8 +56,9 @@ impl State {
         self.unlist_as_lost(&member);
         self.by_address.insert(address, id);
         self.by_disk.insert(member.disk, id);
-        let (runs, drives, fetches) = Default::default();
-        self.members.insert(id, Enrolled { member, version: self.index, runs, drives, fetches });
+        let (runs, drives, fetches, is_dismissed) = Default::default();
+        self.members
+            .insert(id, Enrolled { member, version: self.index, runs, drives, fetches, is_dismissed });
         self.replicated |= self.members.len() > 1;
         self.recheck_copies(id);
         self.share_out();
@@ -85,6 +89,7 @@ impl State {
             Some(false) => self.begin_leaving(id),
             Some(true) => {}
         }
+        self.members.entry(id).and_modify(|enrolled| enrolled.is_dismissed = self.has_format_22);
         None
     }
 
@@ -102,6 +107,7 @@ impl State {
             self.hindrance_among(id, |it| self.keeps_every_file || matches!(it, Hindrance::Copies(_)));
         if hindrance.is_none() {
             self.discount_in_arrivals(self.members[&id].member.disk);
+            self.list_if_missed(id);
             self.depart(id);
         }
         hindrance

@@ -57,8 +57,8 @@ function rates(node) {
   return { busy: Math.min(1, rate("busy_seconds") / node.threads), sent: rate("bytes_sent") };
 }
 
-function bareRow({ id, url, zone }, health) {
-  const known = [id, health, url, zone];
+function bareRow({ id, url, address, zone }, health) {
+  const known = [id, health, url || address, zone];
   return { key: id, cells: TITLES.map((_, column) => known[column] ?? "") };
 }
 
