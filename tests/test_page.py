@@ -341,6 +341,24 @@ def test_the_card_has_what_the_shell_prints(browser, cluster):
     assert first.startswith("evaluation 1:")
 
 
+@pytest.mark.parametrize("client", ["shell", "api"])
+def test_the_card_says_what_the_estimates_mean(browser, cluster, client, tmp_path):
+    rows = sites(200).decode().splitlines()[1:]
+    if client == "shell":
+        lines = (f"{row},{'AB'[nth % 2]}\n" for nth, row in enumerate(rows))
+        (file := tmp_path / "soil.csv").write_text("lon,lat,zinc,lab\n" + "".join(lines))
+        flags = ["--value=zinc", "--nugget-by=lab", "--server", cluster.urls[0], "--detach"]
+        fit = printed("fit", file, *flags, env={"CHOLLA_TOKEN": cluster.token})["id"]
+        wanted = "The model is of zinc. Ranges are in km. The nuggets are, in order, those of A, B."
+    else:
+        meaning = {"response": ["<b>lead</b>"], "coordinates": ["e", "n"], "metres": 0.3048}
+        fit = cluster.new_fit(cluster.upload(sites(200)), optimize={"data": {"meaning": meaning}})
+        wanted = "The model is of <b>lead</b>. Ranges are in units of 0.3048 m."
+    browser.get("about:blank")
+    browser.get(f"{cluster.urls[0]}/#fit={fit}&token={cluster.token}")
+    await_text(browser, "#fit-note", wanted)
+
+
 def test_a_restricted_fit_is_known_as_one_before_it_is_done(cluster):
     search = {"dataset": cluster.upload(sites(200)), "optimize": {"mean": {"reml": True}}}
     assert cluster.request("POST", "/v1/fits", search)["mean"]["reml"]

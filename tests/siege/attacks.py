@@ -299,7 +299,7 @@ def crowd_on(name, path=None, body=b"", as_operator=False):
 
     def attack(attacker):
         method, template = name.split()
-        filled = (path or template).format(id=attacker.stock["history"], seq=0, name="nobody")
+        filled = (path or template).format(id=attacker.stock["history"], seq=0, name="nobody", **attacker.stock["datasets"])
         attacker.crowd(method, filled, body, token=attacker.cluster.token if as_operator else None)
 
     attack.__name__ = name
@@ -324,5 +324,5 @@ crowd_on("DELETE /v1/quotas/{name}", as_operator=True)
 crowd_on("POST /v1/nodes/{id}/leave", as_operator=True)
 crowd_on("DELETE /v1/nodes/{id}", as_operator=True)
 crowd_on("GET /v1/backup/ledger", as_operator=True)
-crowd_on("GET /v1/backup/datasets/{id}", "/v1/backup/datasets/1", as_operator=True)
+crowd_on("GET /v1/backup/datasets/{id}", "/v1/backup/datasets/{plain}", as_operator=True)
 crowd_on("DELETE /v1/backup/holds/{id}", as_operator=True)
