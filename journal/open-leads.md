@@ -18,3 +18,9 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A validation scores rows that are set aside if under three rows are left, or if those all have one value | seen |
 | A validation leaves out sound rows if the precise ones are nearly constant, 10,000 times less noisy, and the fit has collapsed onto them. It prints their number | reading |
 | R's `readRDS(f)$parameters`, and bare `Parameters` that an earlier Python pickled, are not checked in a new session that has not met their fit | reading |
+| After a recovery, a client that gives up on a lost evaluation cancels by its bare `seq`, which may by then be another thread's in the same fit. That thread gets an error | reading |
+| A leader that is elected beside a voter of an earlier release skips no ids. If all disks go back to before it and that voter still runs, ids come twice | reading |
+| A machine that restores its clock from a rolled-back disk skips to nearly the same ids at each boot | reading |
+| Under a leader of 555d46dc that has lost a dataset already, readiness leaves out the parts of unfinished uploads, and a cluster of two stays unready | reading |
+| A node that had left, and returns at a lost node's address, takes that one off the list | reading |
+| A new voter that cannot read a recovery's snapshot holds the cluster up, and both say only "no quorum" | [seen](runs/review-of-history-and-advice.md) |

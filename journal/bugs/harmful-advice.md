@@ -44,6 +44,8 @@ A list in the leader's memory would not outlast it. So there is a third list, of
 - A node is back when its folder is. An address counts only for a folder that is not known, since pods swap addresses.
 - A new machine at a new address does not clear an entry. Nothing tells a replacement from growth, and a dead machine that has silently gone from view is the fault itself. `cholla forget` is the operator's word.
 - `cholla leave` was not reused for that. It promises that copies were handed over, which a lost node cannot do.
+- A node that hands over after SIGTERM was at first never listed, so a machine that shut down left "2 of 2" and a quiet alert. It is now listed if fewer than three stay. Listing every such node would raise an alert at each scaling down.
+- The end of an upgrade lists the earlier losses, from the `absences` whose addresses are `missing`.
 - The metric `voters` counts lost nodes only up to three voters. Counting every former voter would keep the alert firing on a large cluster that has long since filled the seat.
 
 ## The page

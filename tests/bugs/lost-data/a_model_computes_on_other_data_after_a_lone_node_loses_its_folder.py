@@ -70,8 +70,8 @@ def harm_after(fault, count=1):
         if fault != "an empty folder":
             again = nodes.request("POST", lasting, {"parameters": POINT})
             path = f"{lasting}/{lost['seq']}?wait=60&stamp="
-            assert nodes.request("GET", f"{path}{again['stamp']}")["state"] == "saved"
-            if getattr(patiently(lambda: nodes.request("GET", f"{path}{lost['stamp']}"), 30), "code", 0) != "not_found":
+            assert nodes.request("GET", f"{path}{again.get('stamp', 0)}")["state"] == "saved"
+            if getattr(patiently(lambda: nodes.request("GET", f"{path}{lost.get('stamp', 0)}"), 30), "code", 0) != "not_found":
                 harm.append("an evaluation passes for a lost one")
         return harm
 
