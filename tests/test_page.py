@@ -177,6 +177,7 @@ def test_the_tile_map_advances_and_a_lost_node_shows(browser, tmp_path):
         wait_until(lambda: browser.execute_script(COLOURS) >= 2, "finished and unfinished tiles on the canvas")
         wait_until(lambda: finished() > first, "more finished tiles")
         assert "12,000" in text(browser, "#runs") and "cholesky" in text(browser, "#runs")
+        assert browser.execute_script("return runs.parentNode.scrollWidth <= runs.parentNode.clientWidth")
         assert "whole Cholesky factor" in text(browser, "#run-note")
         cluster.request("POST", f"/v1/fits/{fit}/cancel")
         await_text(browser, "#runs", "Nothing is running")

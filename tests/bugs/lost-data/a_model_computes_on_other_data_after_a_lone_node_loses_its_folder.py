@@ -71,7 +71,8 @@ def harm_after(fault, count=1):
             again = nodes.request("POST", lasting, {"parameters": POINT})
             path = f"{lasting}/{lost['seq']}?wait=60&stamp="
             assert nodes.request("GET", f"{path}{again.get('stamp', 0)}")["state"] == "saved"
-            if getattr(patiently(lambda: nodes.request("GET", f"{path}{lost.get('stamp', 0)}"), 30), "code", 0) != "not_found":
+            answer = patiently(lambda: nodes.request("GET", f"{path}{lost.get('stamp', 0)}"), 30)
+            if getattr(answer, "code", None) != "not_found":
                 harm.append("an evaluation passes for a lost one")
         return harm
 
