@@ -16,9 +16,9 @@ The type alone is not enough, since both languages compare unlike types without 
 
 | | The trap | The guard |
 |---|---|---|
-| Python | `month == 6` is false on text, and `day.isin(["2024-03-09"])` on dates | Each step that has text is worked out again with numbers or dates in its place. Another result is a refusal (`mismatches.py`) |
+| Python | `month == 6` is false on text, and `day.isin(["2024-03-09"])` on dates | A column's class makes its operators right (`operands.py`). Beyond those, each step that has text is worked out again with numbers or dates in its place. Another result is a refusal (`mismatches.py`) |
 | R, codes | `"07" > 6` goes by letters | Their class meets numbers as numbers, also in scripts that use `cholla_read()`. A term that would turn into a factor or lose rows is refused (`codes.R`) |
-| R, dates | a `Date` beside a `POSIXct` compares days with seconds, and text is read on the session's clock | Within the formula, operations on two vectors first make their sides alike, codes too (`meetings.R`) |
+| R, dates | a `Date` beside a `POSIXct` compares days with seconds, and text is read on the session's clock | Within the formula and the user's own functions that it calls, operations on two vectors first make their sides alike, codes too (`meetings.R`) |
 
 **Options that lost.** None was built; each failed on paper.
 
@@ -26,12 +26,12 @@ The type alone is not enough, since both languages compare unlike types without 
 - *Take numbers if the formula fails on text.* That lets the formula decide again, and `month * 2` does not fail.
 - *An `Ops` method for R's dates.* Before R 4.3 it clashes with `Ops.Date`, and R then compares the bare numbers.
 - *Change what `operand` means.* An earlier client would get types that it has no guard for. With a new field, an earlier node refuses instead.
-- *Pad the codes of new sites to the data's width.* That is a guess.
+- *Pad the codes of new sites to the data's width.* That is a guess. They are accepted only if the formula gives the same with and without the zeros.
 
-**What it costs.** Python refuses `month > 6` and `day.str[:7]`, which worked before; each refusal has the remedy. A frame's text in an expression is now sent to the reader once.
+**What it costs.** Some formulas that worked before are refused, each with the remedy; [the review](../runs/review-of-column-types.md) lists them, and those that it lifted. A frame's text in an expression is now sent to the reader once.
 
-**What is left.** Codes with a decimal mark, such as `01.1`, are numbers, so R's `code == "01.1"` is false. A function of the user's own gets R's plain rules for dates.
-In a script, R's `merge()` matches codes as text, and before 4.2 so does `%in%`. Python's `day.astype(str).str[:2]` finds the year first, whatever the file had.
+**What is left.** Codes with a decimal mark, such as `01.1`, are numbers, so a formula that spells them gets `1.1`, as after `read.csv()`.
+Outside a formula, R's own rules hold. The manual states both.
 
 **A wrong guess.** A method for `match` was to serve formulas too. But within `factor()` and `merge()` it did not see the other side.
 

@@ -1,6 +1,8 @@
 """A detection limit is named as one at every door, and its row is never dropped in silence."""
 
 import cholla
+import pandas as pd
+import pytest
 from asking import POINT, Question, at_the_shell, in_python, in_r
 
 CELLS = ["<1.5", "< 1,5", ">200", "≤0.5", "<LOD", "<=2", "BDL"]
@@ -27,6 +29,11 @@ def test_to_name_it_a_gap_brings_a_warning(tmp_path, connection, capsys):
     model = cholla.Model(table(tmp_path, "<1.5"), missing="<1.5", drop_missing=True, cluster=connection)
     assert model.n == 19
     assert "'<1.5' is a detection limit, which `missing` makes a gap" in capsys.readouterr().err
+
+
+def test_a_formula_that_fails_on_a_frames_text_names_it(tmp_path, connection):
+    with pytest.raises(cholla.InvalidInput, match="'value' has a detection limit"):
+        cholla.Model(pd.read_csv(table(tmp_path, "<1.5"), sep=";"), "np.log(value) ~ 1", cluster=connection)
 
 
 def test_r_makes_no_gap_of_it_by_coercion(tmp_path, cluster, run, r_library):

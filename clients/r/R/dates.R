@@ -34,12 +34,25 @@ as.character.cholla_moments <- function(x, ...) {
   if (is_plain) format(x, "%F %T") else NextMethod()
 }
 
-# R would ignore `tz`.
+# R would ignore `tz` and `format`. As with text, only the parts that `format` names are kept.
 #' @export
-as.POSIXct.cholla_moments <- function(x, tz, ...) {
+as.POSIXct.cholla_moments <- function(x, tz, format, ...) {
   if (missing(tz)) tz <- if (has_no_zone(x)) NO_ZONE else zone_of(x)
-  moments <- if (has_no_zone(x) && tz != NO_ZONE) shown_in(tz, x) else .POSIXct(seconds_of(x), tz)
+  moments <- if (!missing(format)) {
+    as.POSIXct(base::format(x, format), tz, format = format)
+  } else if (has_no_zone(x) && tz != NO_ZONE) {
+    shown_in(tz, x)
+  } else {
+    .POSIXct(seconds_of(x), tz)
+  }
   `class<-`(moments, c("cholla_moments", class(moments)))
+}
+
+# strftime() would show them on the session's clock.
+#' @export
+as.POSIXlt.cholla_moments <- function(x, tz = "", ...) {
+  moments <- if (identical(tz, "")) as.POSIXct(x, ...) else as.POSIXct(x, tz, ...)
+  as.POSIXlt(.POSIXct(as.double(moments), zone_of(moments)))
 }
 
 # The dates or moments that a formula spells out. Their year must be first, lest a day pass for a month.
@@ -65,15 +78,33 @@ dates_alike <- function(sides) {
 }
 
 # `substr(day, 4, 5)` was meant for the month of 20/03/2024, and would get a part of 2024-03-20.
-refuse_respelt_dates <- function(expression, data) {
-  if (!is.call(expression)) return()
-  lapply(as.list(expression)[-1], refuse_respelt_dates, data)
-  if (!is_call_to(expression, TAKES_TEXT_APART)) return()
-  for (name in intersect(all.vars(expression), names(data))) {
-    if (isFALSE(attr(data[[name]], "is_iso")) && !any(c("format", "strftime") %in% all.names(expression))) {
+refuse_respelt_dates <- function(expression, data, outside) {
+  dates <- Filter(is_read_dates, as.list(data)[intersect(all.vars(expression), names(data))])
+  if (!is.call(expression) || !length(dates)) return()
+  lapply(as.list(expression)[-1], refuse_respelt_dates, data, outside)
+  # A function that is handed to another, as to sapply(), counts as called.
+  is_function <- function(it) !is.call(it) || is_call_to(it, c("function", "::"))
+  called <- unlist(lapply(Filter(is_function, as.list(expression)), names_within, outside))
+  if (is_call_to(expression, "~") || any(c("format", "strftime") %in% names_within(expression, outside))) return()
+  for (name in names(dates)) {
+    if (any(called %in% setdiff(misreaders_of(dates[[name]]), names(data)))) {
       invalid(deparse1(expression), " takes dates for text", type_notes(data[name]))
     }
   }
+}
+
+# The functions of text that may find something else in R's spelling of these dates than in their own.
+misreaders_of <- function(dates) {
+  if (isFALSE(attr(dates, "is_iso"))) return(TAKES_TEXT_APART)
+  # Their digits are in the same places, but a time may have had a `T` or an offset.
+  if (!inherits(dates, "Date")) setdiff(TAKES_TEXT_APART, c("substr", "substring"))
+}
+
+# The names in some `code`, and in the user's own functions that it calls. Its `callers` end a recursion.
+names_within <- function(code, home, callers = NULL) {
+  own <- own_functions(code, home, callers)
+  within <- function(it, name) names_within(body(it), environment(it), c(callers, name))
+  c(all.names(code), unlist(Map(within, own, names(own))))
 }
 
 # Dates that a formula has as text are ranked by their letters, so those of new sites must be written alike.

@@ -3,7 +3,10 @@
 EQUALS <- c("==", "!=", "%in%", "match")
 # The calls whose result changes with a number's last digit, and those that spell it.
 TAKES_DIGITS <- c("%%", "%/%", EQUALS, "sprintf", "format", "formatC", "joint_label")
-TAKES_TEXT_APART <- c("substr", "substring", "sub", "gsub", "grepl", "nchar")
+TAKES_TEXT_APART <- c(
+  "substr", "substring", "sub", "gsub", "grepl", "nchar", "startsWith", "endsWith", "strsplit", "strtrim", "regexpr",
+  "gregexpr", "regexec", "grep"
+)
 SPELLS <- c(setdiff(MAKES_LABELS, TAKES_DIGITS), TAKES_TEXT_APART)
 
 # Refuses an expression that would make labels, or take digits, of numbers that have lost some.

@@ -35,8 +35,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   as_labelled <- function(data) with_dates_as_labels(data, uses, source$is_file, fitted[["learnt"]])
   read <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
   used <- read[intersect(names(uses), names(read))]
-  formula <- with_meetings(formula, used)
-  marks <- lapply(marks, with_meetings, used)
+  formula <- with_meetings(formula)
+  marks <- lapply(marks, with_meetings)
   located$data <- with_spelt_integers(read, located$data, formula)
   for (it in c(formula, marks)) refuse_misread_columns(it, located$data)
   sites <- screened(located$sites, located$geographic, located$data[intersect(all.vars(formula[[2]]), names(located$data))])
@@ -102,7 +102,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
 
 refuse_misread_columns <- function(formula, data) {
   refuse_lost_digits(formula, data, environment(formula))
-  refuse_respelt_dates(formula, data)
+  refuse_respelt_dates(formula, data, environment(formula))
   for (variable in if (length(formula) == 3) variables_of(stats::terms(formula, data = data)) else list(formula[[2]])) {
     refuse_codes_as_numbers(variable, data, environment(formula))
     refuse_dropped_limits(variable, data, environment(formula))

@@ -133,6 +133,14 @@ new_source <- function(model, newdata) {
 }
 
 new_sites <- function(model, source) {
+  tryCatch(as_new_sites(model, source), cholla_invalid_input = function(refusal) {
+    found <- whatever_the_zeros(model, function(widths) as_new_sites(model, source, widths))
+    if (is.null(found)) stop(refusal) else found
+  })
+}
+
+# The codes that have `widths` are read as numbers, and get zeros up to those.
+as_new_sites <- function(model, source, widths = NULL) {
   if (length(model[["tied"]])) refuse_tied(model$tied[1])
   model <- for_new_sites(model, names(source$frame))
   check_layers(source, names(uses_at_new_sites(model)))
@@ -153,10 +161,12 @@ new_sites <- function(model, source) {
     data[[colnames(sites)[1]]] <- nearest_longitudes(sites[, 1], mean(range(model$sites[, 1])))
   }
   learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
-  data <- read_new_sites(data, uses_at_new_sites(model), learnt)
+  data <- read_new_sites(data, uses_at_new_sites(model), replace(learnt, names(widths), list(double())))
+  for (name in names(widths)) data[[name]] <- padded(data[[name]], widths[[name]])
   data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)), of_new_sites = TRUE)
   terms <- stats::delete.response(model$terms)
-  terms <- with_meetings(terms, learnt)
+  # A fit of an earlier version has no meetings of its own, and needs them only for its dates.
+  if (any(vapply(learnt, is_read_dates, NA))) terms <- with_meetings(terms)
   # An earlier version may have judged the terms otherwise, and a function may have been masked since.
   evaluated_again <- c(terms, stats::terms(model$coords, data = data), at_new_sites(model$marks))
   placeholders <- sapply(setdiff(all.vars(model$coords), names(constants)), function(name) NA, simplify = FALSE)

@@ -35,7 +35,8 @@ the expected number of its sites that are, and their share of its weight.}
 \code{\link[=set.seed]{set.seed()}}.}
 
 \item{scale}{After a formula such as \code{log(value) ~ 1}, the means and any \code{limit} are on that scale, and \code{"formula"} must
-say that this is meant.}
+say that this is meant. A prediction keeps the mark of its scale through \code{[}, \code{\link[=transform]{transform()}}, \code{\link[=cbind]{cbind()}}, \code{\link[=rbind]{rbind()}} and \code{\link[=merge]{merge()}}.
+One that has lost it otherwise is refused, unless this says \code{"value"} or \code{"formula"}.}
 
 \item{cluster}{By default the fit's own, if this session still has it.}
 

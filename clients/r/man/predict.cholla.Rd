@@ -55,10 +55,10 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 
 \item{missing, reading}{How to read \code{newdata}, as for \code{\link[=cholla]{cholla()}}; by default, as the data was read.}
 
-\item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
-
 \item{data}{Other measurements to predict from, with the fit's formula and covariance parameters: the next hour's, say. The
 mean's coefficients are estimated afresh. A large map is far cheaper if only the values differ from an earlier one's.}
+
+\item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
 
 \item{size}{The number of grid lines, or one number for each of the first two coordinates.}
 

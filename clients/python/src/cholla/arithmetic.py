@@ -8,7 +8,6 @@ import ast
 import operator
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -17,18 +16,37 @@ from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
 from . import mismatches
 from .errors import InvalidInput
+from .operands import Codes
 
 OPERATORS: dict[type, str] = {ast.Add: "add", ast.Sub: "sub", ast.Mult: "mul", ast.Pow: "pow", ast.LShift: "lshift", ast.BitXor: "xor", ast.USub: "neg"}
 OPERATORS |= {ast.Mod: "mod", ast.FloorDiv: "floordiv", ast.Eq: "eq", ast.NotEq: "ne"}
 OPERATORS |= {ast.Lt: "lt", ast.LtE: "le", ast.Gt: "gt", ast.GtE: "ge", ast.In: "contains", ast.NotIn: "contains"}
+COMPARISONS = (operator.eq, operator.ne, operator.lt, operator.le, operator.gt, operator.ge)
 
 
 class _Untrue(BaseException):
     """It is no `Exception`, so that nothing in the expression catches it."""
 
 
-def check(tree: ast.expr, text: str, columns: Mapping[Any, Any], *, of_new_sites: bool) -> None:
-    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": partial(_watched, of_new_sites), "_operator": operator}
+def check(tree: ast.expr, text: str, columns: Mapping[Any, Any], *, of_new_sites: bool) -> bool:
+    """Returns whether the expression makes text of dates."""
+    spells_dates, judged = False, set[Any]()
+
+    def watched(function: Callable[..., Any], /, *operands: Any, **options: Any) -> Any:
+        nonlocal spells_dates
+        found = _watched(of_new_sites, function, *operands, **options)
+        # A lambda compares cell by cell. Plain numbers mix nothing, and each text is judged once.
+        if type(found) is bool and function in COMPARISONS and (kinds := set(map(type, operands))) <= {int, float, str}:
+            if str not in kinds or (function, operands) in judged:
+                return found
+            judged.add((function, operands))
+        if not of_new_sites and (mismatch := mismatches.in_step(found, function, operands, options)):
+            raise _Untrue(mismatch)
+        spells_dates = spells_dates or mismatches.spells_dates(found, function, operands)
+        return found
+
+    names = {**TRANSFORMS, "Q": columns.__getitem__, **columns, "_watched": watched, "_operator": operator}
+    names |= {"_getattr": getattr, "_format": format}
     try:
         # What fails is reported when the whole formula is evaluated.
         with suppress(Exception), np.errstate(all="ignore"):
@@ -37,6 +55,7 @@ def check(tree: ast.expr, text: str, columns: Mapping[Any, Any], *, of_new_sites
             eval(compile(ast.fix_missing_locations(ast.Expression(_Watching().visit(tree))), "formula", "eval"), names)
     except _Untrue as untrue:
         raise InvalidInput(f"{text!r} {untrue}") from None
+    return spells_dates
 
 
 class _Watching(ast.NodeTransformer):
@@ -44,6 +63,10 @@ class _Watching(ast.NodeTransformer):
         node, watched = self.generic_visit(node), ast.Name("_watched", ast.Load())
         if isinstance(node, ast.Call):
             return ast.Call(watched, [node.func, *node.args], node.keywords)
+        if isinstance(node, ast.Attribute) and node.attr == "str":
+            return ast.Call(watched, [ast.Name("_getattr", ast.Load()), node.value, ast.Constant("str")], [])
+        if isinstance(node, ast.FormattedValue) and node.conversion < 0 and not node.format_spec:
+            node.value = ast.Call(watched, [ast.Name("_format", ast.Load()), node.value], [])
         if isinstance(node, ast.BinOp | ast.UnaryOp) and type(node.op) in OPERATORS:
             function = ast.Attribute(ast.Name("_operator", ast.Load()), OPERATORS[type(node.op)], ast.Load())
             return ast.Call(watched, [function, *([node.left, node.right] if isinstance(node, ast.BinOp) else [node.operand])], [])
@@ -69,8 +92,6 @@ def _watched(of_new_sites: bool, function: Callable[..., Any], /, *operands: Any
         raise _Untrue("computes what its integers cannot hold; write `.astype(float)` after them")
     if _takes_lost_digits(function, operands):
         raise _Untrue("needs digits that its numbers have lost; give them as integers or as text")
-    if not of_new_sites and (mismatch := mismatches.in_step(found, function, operands, options)):
-        raise _Untrue(mismatch)
     return found
 
 
@@ -106,4 +127,4 @@ def _kind(value: Any) -> str | None:
 
 
 def _as_doubles(value: Any) -> Any:
-    return value.astype(float) if _kind(value) in ("i", "u") else value
+    return value.astype(float) if _kind(value) in ("i", "u") or isinstance(value, Codes) else value

@@ -77,7 +77,8 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], typed: Set[str
         if use & {Use.OPERAND, Use.EVIDENT} and found.get("whole") and found["storage"] in ("untyped", "exact") and is_float_dtype(column):
             column = _integers(column)
         if found.get("storage") == "untyped":
-            notation = None if found["padded"] and use & {Use.OPERAND, Use.NAMED_LEVELS} else found["spelt_as"]
+            are_codes = found["padded"] and "padded" not in source.reader.options
+            notation = None if are_codes and use & {Use.OPERAND, Use.NAMED_LEVELS} else found["spelt_as"]
             if notation == "integers" or (Use.OPERAND in use and notation == "truths") or (Use.NAMED_LEVELS in use and notation == "numbers"):
                 column = _values(column, found)
             elif Use.FACTOR in use and Use.OPERAND not in use and found["holds"] == "labels":
@@ -86,6 +87,13 @@ def of_data(source: Source, uses: Sequence[tuple[str, Set[Use]]], typed: Set[str
             column = _categories(column, found, use)
         columns.append(column)
     return columns
+
+
+def as_written(source: Source, names: Sequence[str], rows: Any) -> dict[str, Column]:
+    """The text of these `rows`, for each of the named columns that holds text."""
+    names = [it for it in names if source.declared.get(it) != "moments" and (source.file or _is_text(source.frame[it]))]
+    found = _read(source, [{"name": name, "uses": {Use.VERBATIM}} for name in names], {})
+    return {name: it.iloc[rows].astype(object).reset_index(drop=True) for name, (it, _) in zip(names, found, strict=True)}
 
 
 def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]], axes: Sequence[str]) -> list[Column]:

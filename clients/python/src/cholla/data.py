@@ -1,6 +1,7 @@
 """The user's data, and how it and new sites become the columns that the cluster reads."""
 
-from collections.abc import Sequence, Set
+from collections.abc import Mapping, Sequence, Set
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -8,7 +9,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import cells, longitudes, pollutants
+from . import cells, longitudes, operands, pollutants
 from .bodies import Parts
 from .cells import Use
 from .errors import InvalidInput
@@ -68,7 +69,23 @@ class Data:
         return as_csv(self.table())
 
     def new_sites(self, source: Source) -> NewSites:
-        """Reads them as the data was read."""
+        """Reads them as the data was read. Their codes may lack its leading zeros, if those make no difference."""
+        try:
+            return self._new_sites(source, {})
+        except InvalidInput:
+            uses = _by_column([*self.terms.uses(of_new_sites=True), *self.marks.uses(of_new_sites=True)])
+            codes = [name for name, use in uses.items() if use == {Use.OPERAND} and operands.are_codes(self.frame[name])]
+            if codes:
+                with suppress(InvalidInput):
+                    bare = self._new_sites(source, dict.fromkeys(codes, 0))
+                    padded = self._new_sites(source, {name: len(max(self.frame[name], key=len)) for name in codes})
+                    if bare.columns.equals(padded.columns):
+                        return padded
+            raise
+
+    def _new_sites(self, source: Source, widths: Mapping[str, int]) -> NewSites:
+        """The codes that have `widths` are read as numbers, and get zeros up to those."""
+        data = self.frame.assign(**dict.fromkeys(widths, 0)) if widths else self.frame
         sites = self.axes.locate(source, self.sites)
         if sites.empty:
             raise InvalidInput("give at least one site to predict at")
@@ -81,7 +98,7 @@ class Data:
         # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
         table = replace(source, frame=source.frame.drop(columns=list(source.added & set(EUCLIDEAN))))
         given = {name: use for name, use in uses.items() if name not in own}
-        read, frame = dict(zip(given, cells.of_new_sites(table, self.frame, given, self.axes.names), strict=True)), sites[[]].copy()
+        read, frame = dict(zip(given, cells.of_new_sites(table, data, given, self.axes.names), strict=True)), sites[[]].copy()
         for name in uses:
             column = sites[name] if name in own else read[name]
             if name in own and name == sites.columns[0] and self.axes.geographic:
@@ -91,13 +108,15 @@ class Data:
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = self.marks.zoned_alike(frame[complete], self.frame).copy()
         for name, use in uses.items():
-            rows[name] = cells.matched(rows[name], self.frame[name], use, source.reader, is_open=name not in known).array
+            rows[name] = cells.matched(rows[name], data[name], use, source.reader, is_open=name not in known).array
+        for name, width in widths.items():
+            rows[name] = operands.spelt(rows[name], width)
         if isinstance(self.terms, Formula):
             self.terms.check_is_by_row()
             # Where the data had numbers, truth values would be computed with in half precision.
             truths = [name for name in rows.select_dtypes(bool) if self.frame[name].dtype.kind in "iuf"]
             rows = rows.astype({name: self.frame[name].dtype for name in truths})
-            self.terms.check_arithmetic(rows, of_new_sites=True)
+            self.terms.check_arithmetic(rows)
         columns = self._columns(numeric(sites[complete]), rows, of_new_sites=True)
         return NewSites(sites, frame.filter([*needed.columns(of_new_sites=True).values()]), columns, complete)
 
@@ -171,5 +190,6 @@ def prepare(
     data = Data(frame, sites, found, terms, marks)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     if isinstance(terms, Formula):
-        terms.check_arithmetic(data.frame)
+        dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]
+        terms.check_arithmetic(data.frame, lambda: cells.as_written(source, dated, rows))
     return data, rows, total - int(np.count_nonzero(np.bincount(rows)))

@@ -5,7 +5,7 @@ import builtins
 import itertools
 import keyword
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import formulaic  # type: ignore[import-untyped]
@@ -16,7 +16,7 @@ from formulaic.materializers import PandasMaterializer  # type: ignore[import-un
 from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 
-from . import arithmetic, integers, mismatches, rowwise, scales
+from . import arithmetic, integers, mismatches, operands, rowwise, scales
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -131,8 +131,12 @@ class Formula:
         for factor in (it for term in self._right for it in term.factors if it.eval_method.value == "python"):
             rowwise.check(_parsed(factor.expr), factor.expr, self.predictors)
 
-    def check_arithmetic(self, frame: pd.DataFrame, *, of_new_sites: bool = False) -> None:
-        """Refuses what would be worked out otherwise than it reads."""
+    def check_arithmetic(self, frame: pd.DataFrame, written: Callable[[], Mapping[str, Any]] | None = None) -> None:
+        """Refuses what would be worked out otherwise than it reads.
+
+        `written` gives the data's columns of dates as they are written. Without it, the `frame` is of new sites.
+        """
+        of_new_sites = written is None
         # Formulaic takes the left side for terms too, of which `a - b` leaves `a`.
         if not of_new_sites and sum(it.kind.value != "context" for it in self._left_tokens) > 1:
             raise InvalidInput("arithmetic on the left of a formula needs `I()` around it, as in 'I(observed - forecast) ~ 1'")
@@ -140,23 +144,28 @@ class Formula:
             _refuse_bare_arithmetic(self._right_tokens, {it.expr.replace(" ", "") for it in self._spec.factor_contrasts})
         for side in [self._right] if of_new_sites else [self._left, self._right]:
             if expressions := {it.expr: None for term in side for it in term.factors if it.eval_method.value == "python"}:
-                columns = dict(_widened(frame, side).reset_index(drop=True).items())
+                rows = _widened(frame, side).reset_index(drop=True)
+                columns = {name: self._classes.get(name, pd.Series)(it) for name, it in rows.items()}
                 for text in expressions:
-                    arithmetic.check(_parsed(text), text, columns, of_new_sites=of_new_sites)
+                    spells_dates = arithmetic.check(_parsed(text), text, columns, of_new_sites=of_new_sites)
+                    if spells_dates and written and mismatches.minds_spelling(_parsed(text), columns, written()):
+                        raise InvalidInput(f"{text!r} {mismatches.RESPELT_DATES}{mismatches.notes(frame)}")
 
     def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
         frame = frame.copy(deep=False)
         for name in frame.select_dtypes("category"):
             frame[name] = frame[name].cat.remove_unused_categories()
-        self._spec = _matrix(self._right, _widened(frame, self._right, names_levels=True)).model_spec
-        values = _matrix(self._left, _widened(frame, self._left))
+        computed = {name for name, use in self.uses() if use is Use.OPERAND}
+        self._classes: dict[Any, Any] = {name: operands.class_of(frame[name]) for name in computed}
+        self._spec = _matrix(self._right, _widened(frame, self._right, names_levels=True), self._classes).model_spec
+        values = _matrix(self._left, _widened(frame, self._left), self._classes)
         if values.shape[1] != 1 or values.model_spec.factor_contrasts:
             raise InvalidInput("the formula needs one numeric response")
         return numeric(pd.DataFrame(values)).iloc[:, 0]
 
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:
-        design = pd.DataFrame(_matrix(self._spec, _widened(frame, self._right)))
+        design = pd.DataFrame(_matrix(self._spec, _widened(frame, self._right), self._classes))
         try:
             return numeric(design.iloc[:, 1:] if self.intercept else design)
         except InvalidInput as refusal:
@@ -321,13 +330,13 @@ def _widened(frame: pd.DataFrame, side: Any, *, names_levels: bool = False) -> p
     return frame.astype({name: widest(name, column) for name, column in frame.items()})
 
 
-def _matrix(terms: Any, frame: pd.DataFrame) -> Any:
-    matrix = _evaluate(terms, frame)
+def _matrix(terms: Any, frame: pd.DataFrame, classes: Mapping[Any, Any]) -> Any:
+    matrix = _evaluate(terms, frame, classes)
     matrix.index = frame.index
     return matrix
 
 
-def _materializer(terms: Any, frame: pd.DataFrame) -> Any:
+def _materializer(terms: Any, frame: pd.DataFrame, classes: Mapping[Any, Any]) -> Any:
     """Formulaic keeps what `scale` or `poly` has learnt under the column's name, with `_` for each sign, or under a random name if
     that is taken. So names that would be alike there are worked out under others."""
     used = {name for name, _ in _uses(getattr(terms, "formula", terms)) if name in frame.columns}
@@ -335,6 +344,9 @@ def _materializer(terms: Any, frame: pd.DataFrame) -> Any:
     aliases = {name: f"_{name.encode().hex()}" for name, it in plain.items() if list(plain.values()).count(it) > 1}
     frame = frame.drop(columns=list(set(plain.values()) - used), errors="ignore").assign(**{it: frame[name] for name, it in aliases.items()})
     materializer = PandasMaterializer(frame.reset_index(drop=True), context={})
+    for name in used & set(classes):
+        for known_as in {name, aliases.get(name, name)}:
+            materializer.layered_context.data[known_as] = classes[name](materializer.data[name])
     # NumPy's text is a factor too.
     is_factor = materializer._is_categorical
     materializer._is_categorical = lambda it: (isinstance(it, np.ndarray) and it.dtype.kind == "U") or is_factor(it)
@@ -376,14 +388,14 @@ def _call_apart(text: str) -> tuple[str, str, str] | None:
     return spelt(code), name, spelt(ast.unparse(Naming().visit(tree)))
 
 
-def _evaluate(terms: Any, frame: pd.DataFrame) -> Any:
-    materializer = _materializer(terms, frame)
+def _evaluate(terms: Any, frame: pd.DataFrame, classes: Mapping[Any, Any]) -> Any:
+    materializer = _materializer(terms, frame, classes)
     try:
         with np.errstate(all="ignore"):
             matrix = materializer.get_model_matrix(terms, na_action="ignore")
     except DataMismatchWarning as warning:
         raise InvalidInput(f"{UNKNOWN_LEVEL}: {warning}") from None
-    except (FormulaicError, SyntaxError, TypeError) as error:
+    except (FormulaicError, SyntaxError, TypeError, ValueError) as error:
         raise InvalidInput(f"the formula cannot be evaluated on the columns {list(frame.columns)}: {error}{mismatches.notes(frame)}") from None
     # A level that the data did not have is taken for the first. Formulaic warns of it, but all threads share the filters of warnings.
     for factor, contrasts in matrix.model_spec.factor_contrasts.items():
