@@ -3,6 +3,7 @@
 import contextlib
 import os
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -13,7 +14,7 @@ from cluster import wait_until
 from samples import POINT
 
 sys.path.append(str(Path(__file__).parent / "bugs/lib"))
-from _forgotten_table import TABLE, copies_after, copies_in, let_days_pass
+from _forgotten_table import TABLE, copies_after, copies_in, copies_left, let_days_pass, make_known, make_lasting
 from _storage_nodes import Nodes, patiently
 
 DAY = 24 * 3600
@@ -124,3 +125,57 @@ def test_older_ledgers_on_all_voters_erase_no_table_that_was_deleted_and_uploade
         nodes.restart(0, 1)
         wait_until(lambda: not copies_in(nodes, "datasets"), "the sweep")
         assert copies_in(nodes, "datasets.superseded")
+
+
+def ledgers_of(nodes):
+    return {path: path.read_bytes() for path in nodes.directory.glob("node-*/ledger.redb")}
+
+
+def put_back(files):
+    for path, content in files.items():
+        path.write_bytes(content)
+
+
+@pytest.mark.parametrize("known_as", ["loan", "another's", "last part"])
+def test_older_ledgers_on_all_voters_erase_no_table_that_they_know_as_something_else(known_as):
+    with Nodes(3, seeds=3) as nodes:
+        nodes.found()
+        path = make_known(nodes, known_as)
+        wait_until(lambda: copies_in(nodes, "datasets") == 3, "all copies")
+        nodes.kill(0, 1, 2)
+        older = ledgers_of(nodes)
+        nodes.restart(0, 1, 2)
+        make_lasting(nodes, known_as, path)
+        # Each node notes an upload within a second.
+        time.sleep(3)
+        nodes.kill(0, 1, 2)
+        put_back(older)
+        nodes.restart(0, 1, 2)
+        assert copies_left(nodes, path) == 3
+
+
+@pytest.mark.parametrize("known_as", ["loan", "last part"])
+def test_a_node_that_is_killed_as_it_acknowledges_a_table_keeps_it_under_a_ledger_of_a_moment_before(known_as):
+    for _ in range(3):
+        with Nodes(1, seeds=1) as nodes:
+            nodes.found()
+            path = make_known(nodes, known_as)
+            nodes.processes[0].send_signal(signal.SIGSTOP)
+            os.waitpid(nodes.processes[0].pid, os.WUNTRACED)
+            older = ledgers_of(nodes)
+            nodes.processes[0].send_signal(signal.SIGCONT)
+            make_lasting(nodes, known_as, path)
+            nodes.kill(0)
+            put_back(older)
+            nodes.restart(0)
+            assert copies_left(nodes, path) == 1
+
+
+def test_a_clock_that_jumps_ahead_or_a_long_stop_uses_up_none_of_the_14_days():
+    with forgetful() as (nodes, _, _):
+        assert copies_after(nodes, 13) == 1
+        nodes.kill(0)
+        for path in nodes.data(0).rglob("*"):
+            os.utime(path, (path.stat().st_mtime - 400 * DAY,) * 2)
+        nodes.restart(0)
+        assert [copies_after(nodes, days) for days in (0.9, 0.2)] == [1, 0]

@@ -20,21 +20,27 @@ So when the history changes, every file is linked into that folder. One note tel
 | No note: a cluster of one links all its files at every start | Every deletion within 14 days of a restart would erase nothing, and free no room |
 | Put every deleted file in the folder | The same, always |
 | Keep a date for each copy, as its time of modification | It is the old design, and rests on clocks and on how the folder is copied |
-| **One note, with the history's name and its number of deletions. A cluster of one keeps it inside `datasets/`, with an index of its log** | Chosen. It is written by the sweep, so no upload waits for it. If it is lost or stale, the rule above still holds |
+| One note, with the history's name and its number of deletions, or in a cluster of one an index of its log | Built first. Older ledgers on three voters erased every copy of a loan, a part or another owner's table that had since been made lasting |
+| The log's index in every node's note | An older log grows past it again within moments |
+| **One note, with the history's name, its number of deletions and a mark. A cluster of one keeps it inside `datasets/`** | Chosen. If it is lost or stale, the rule above still holds |
 
-None of the others was built. The wrong guess was that the note could go with the bookmark: a cluster of one that has only restarted looks just like one with an older ledger, unless something beside the files says how far the log had come.
+The first five were not built. The wrong guess was that the note could go with the bookmark: a cluster of one that has only restarted looks just like one with an older ledger, unless something beside the files says how far the log had come.
 
-**The time.** It runs from the file's time of modification. Earlier releases promised to keep these files for good, and theirs are old. So no time runs from before the folder's `README` was written.
-The time of the last change of status would need no writing, but has that same fault. A date in the name would hide the hash that operators look for.
+**The mark** (`record/src/state/marks.rs`) grows with each command that a node sends, and each leader skips it to the clock. The record keeps the last 1,000 skips, so it can say whether it has passed a mark.
+Every sweep asks that. A first version counted the log's indices. It missed an upload's `finish`, since a new leader's own first entries took the lost index before the skip.
+A cluster of one waits for a sweep before it acknowledges an upload, since a kill could come before the note. Files without any note are all set aside there.
+
+**The time.** It runs from the file's time of modification. A jump of the clock cannot be told from a long stop, and after either an operator has had no chance to see the list.
+So `datasets.reviewed` has the time of the last look, and a gap of over an hour does not count. Without that file the 14 days begin anew, which also serves the files that earlier releases kept for good.
+A date in the name would hide the hash that operators look for.
 
 **What it costs.**
 
 - For 14 days after a recovery, a deletion leaves the linked copy, even if the recovery lost nothing. Dates could tell those apart. Four cases that asked for erasure at once now ask for it after 14 days.
 - A node that was down while its deletion was forgotten keeps that file for 14 days. So does a cluster of one that is killed between a deletion and its sweep.
 - These files never give way on a full disk. The status lists them, and an operator may remove them.
-- A clock that jumps ahead by 14 days erases those that the ledger does not want.
-- If all voters of a larger cluster get older ledgers, the count shows less than an index would. A loan or another owner's dataset is protected only if a deletion was lost too. A node that starts after new deletions trusts the old ones.
-- If the only files copied into an older folder are the tables, without the note, a later deletion of a loan or of another owner's dataset erases them.
-- During an upgrade, a node of format 21 shows as `silent` an upgraded node that lists such files, since it refuses the new field.
+- If the note goes back with the ledger, a later deletion of a loan, a part or another owner's dataset erases the table. That folder has the same bytes as a sound one of that earlier time, so no rule can tell them apart.
+- A larger cluster keeps the note beside `datasets/`, as format 21 did, and its nodes write it after the upload is acknowledged. So a ledger that was copied from running voters just before an upload's `finish` goes unnoticed if all holders stop before their next sweep.
+- Until an upgrade is complete, the status lists no such files, since a node of format 21 would refuse the new field and show the sender as `silent`.
 
 It saves a question to the leader for each copy of an upload, and a cluster of one a rename and a sync for each dataset and fit.

@@ -387,7 +387,8 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             }
         }
         Verdict::Again(attempt) => pricing::again(attempt, assigned.dataset.n, node.machine),
-        Verdict::Short(..) => unreachable!("a shortage has been settled"),
+        // It is unsettled only if the admitted attempt can no longer be read.
+        Verdict::Short(..) => return Box::pin(start_afresh(&node, &assigned)).await,
         Verdict::Refused(why) => {
             ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
         }

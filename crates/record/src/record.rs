@@ -687,6 +687,17 @@ pub struct Assignments {
     pub condemnations: u64,
 }
 
+/// How far the record's history has come.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Standing {
+    /// It grows with each change. A record that has gone back in time never passes the marks that it has lost.
+    pub mark: u64,
+    /// The earlier mark that was asked about is not of this history.
+    pub went_back: bool,
+    /// No member is of a release before format 22.
+    pub is_upgraded: bool,
+}
+
 /// What the cluster could lose all at once and for good, and still have a quorum and a copy of every file.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tolerance {

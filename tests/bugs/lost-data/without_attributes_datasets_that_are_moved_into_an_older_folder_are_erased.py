@@ -7,6 +7,7 @@ for a table that it knows as something which is deleted later.
 A right program sets the file aside. In the control the copy keeps its attributes.
 """
 
+import itertools
 import os
 import shutil
 
@@ -39,7 +40,6 @@ def is_set_aside(copy, known_as="deleted"):
 
 
 assert is_set_aside(shutil.copy2), "the control"
-trials = [(shutil.copyfile, known_as) for known_as in ("deleted", "loan", "last part", "another's")]
-trials.append((copy_only_tables, "deleted"))
+trials = itertools.product([shutil.copyfile, copy_only_tables], ["deleted", "loan", "last part", "another's"])
 erased = [(copy.__name__, known_as) for copy, known_as in trials if not is_set_aside(copy, known_as)]
 verdict(bool(erased), f"the only copy was erased in the trials {erased}; right is in none")

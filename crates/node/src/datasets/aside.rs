@@ -1,6 +1,7 @@
 //! The folder of files that are set aside. Each may be the only copy of a dataset that the ledger has forgotten.
 //!
-//! A file is kept for [`KEPT_FOR`] from its time of modification, which is set when it arrives. Every call here blocks.
+//! A file is kept for [`KEPT_FOR`] from its time of modification, which is set when it arrives. Only the time counts in which
+//! the node was running, since a long stop looks just like a clock that has jumped ahead. Every call here blocks.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -13,12 +14,13 @@ use ledger::Digest;
 use super::Disk;
 
 const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
+/// A longer time between two reviews means that the node was down, or that its clock has jumped.
+const LONGEST_GAP: Duration = Duration::from_secs(3600);
 /// The status names this many files of each node.
 const MOST_LISTED: usize = 20;
-/// No file's time runs from before this was written. Earlier releases kept these files for good, and wrote no such notice.
 const NOTICE: &str = "README";
 const NOTICE_TEXT: &str = "These files may belong to datasets that the cluster has forgotten. `cholla status` lists them.\n\
-    Each is erased 14 days after it came here. Upload again what you want of them, or move it elsewhere.\n";
+    Each is erased once the node has run for 14 days. Upload again what you want of them, or move it elsewhere.\n";
 
 #[derive(Clone)]
 pub struct Aside {
@@ -57,14 +59,18 @@ impl Aside {
     /// Of these `files`, brings back those that the ledger wants, and erases those whose time is up. Returns what is then
     /// here and not among the datasets.
     pub fn review(&self, files: &[Digest], unwanted: &HashSet<Digest>) -> Option<api::SetAside> {
+        if files.is_empty() {
+            return None;
+        }
         let notice = self.aside.folder().join(NOTICE);
-        if !files.is_empty() && !notice.exists() {
+        if !notice.exists() {
             drop(fs::write(&notice, NOTICE_TEXT));
         }
-        let (notice_age, mut kept) = (age(&notice), Vec::new());
+        let (now, mut kept) = (SystemTime::now(), Vec::new());
+        let is_timed = self.skip_gap(files, now).is_ok();
         for hash in files {
             let path = self.aside.path(hash);
-            let left = KEPT_FOR.saturating_sub(age(&path).min(notice_age));
+            let left = KEPT_FOR.saturating_sub(age(&path, now).filter(|_| is_timed).unwrap_or_default());
             let is_wanted = !unwanted.contains(hash);
             let is_in_use = || self.datasets.path(hash).exists();
             // Confirming a copy brings it back.
@@ -85,10 +91,25 @@ impl Aside {
         let folder = self.aside.folder().display().to_string();
         (count > 0).then_some(api::SetAside { folder, count, bytes, files: kept })
     }
+
+    /// Makes the `files` younger by the time since the last review, if that is long. An empty file has that review's time.
+    /// If there is none, their days begin now: earlier releases kept them for good.
+    fn skip_gap(&self, files: &[Digest], now: SystemTime) -> io::Result<()> {
+        let reviewed = self.datasets.folder().with_extension("reviewed");
+        let gap = age(&reviewed, now).unwrap_or(Duration::MAX);
+        if gap > LONGEST_GAP {
+            for path in files.iter().map(|hash| self.aside.path(hash)) {
+                if let Some(age) = age(&path, now) {
+                    File::open(path)?.set_modified(now - age.saturating_sub(gap))?;
+                }
+            }
+        }
+        File::create(reviewed)?.set_modified(now)
+    }
 }
 
-/// Zero if it cannot be told.
-fn age(path: &Path) -> Duration {
-    let modified = path.metadata().and_then(|metadata| metadata.modified());
-    modified.ok().and_then(|time| time.elapsed().ok()).unwrap_or_default()
+/// Nothing if there is no such file.
+fn age(path: &Path, now: SystemTime) -> Option<Duration> {
+    let modified = path.metadata().and_then(|metadata| metadata.modified()).ok()?;
+    Some(now.duration_since(modified).unwrap_or_default())
 }

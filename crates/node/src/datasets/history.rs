@@ -10,67 +10,59 @@ use ledger::{Ledger, Lineage};
 
 use super::Disk;
 
-/// How the ledger compares with what a folder last knew of it.
-#[derive(PartialEq)]
-pub enum Since {
-    WentBack,
-    /// It has ordered no deletion, as far as can be told.
-    Nothing,
-    /// It has ordered deletions that the folder has missed.
-    Deletions,
+/// What a folder last knew of the ledger. A note of format 21 has only the name.
+#[derive(Clone, PartialEq)]
+pub struct Note {
+    /// Of the history.
+    pub name: String,
+    /// How many the ledger had ordered.
+    pub deletions: Option<u64>,
+    /// See [`ledger::Standing::mark`].
+    pub mark: Option<u64>,
 }
 
-/// A small file with the name of the history, and a line that says how far that had come. For a cluster of one that is an index
-/// of its log. Other nodes may have no log, so they note the number of deletions. Every call here blocks.
+/// The small file that holds a [`Note`], one field to a line. Every call here blocks.
 #[derive(Clone)]
-pub struct HistoryNote {
+pub struct NoteFile {
     path: PathBuf,
-    /// In a cluster of one, the index at which the log ended when the node started.
-    log_end: Option<u64>,
+    /// Where the note is, unless this is a cluster of one of format 22 or later.
+    beside: PathBuf,
     had_files: bool,
 }
 
-impl HistoryNote {
+impl NoteFile {
     /// For a node that has saved nothing yet.
     pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
-        let log_end = ledger.is_alone().then(|| ledger.end_at_start().unwrap_or(0));
+        let beside = disk.folder().with_extension("recoveries");
         // No other voter can tell a cluster of one that its ledger is old, so its note must travel with the files.
-        let path = match log_end {
-            Some(_) => disk.folder().join("history.txt"),
-            None => disk.folder().with_extension("recoveries"),
-        };
-        Self { path, log_end, had_files: !disk.list().is_ok_and(|files| files.is_empty()) }
+        let path = if ledger.is_alone() { disk.folder().join("history.txt") } else { beside.clone() };
+        Self { path, beside, had_files: !disk.list().is_ok_and(|files| files.is_empty()) }
     }
 
-    /// For a ledger that is now in this `history`, and has ordered so many `deletions`.
-    pub fn compare(&self, history: Lineage, deletions: u64) -> Since {
-        let note = fs::read_to_string(&self.path).ok();
-        let mut lines = note.iter().flat_map(|note| note.lines());
-        let is_another_history = match note {
-            Some(_) => lines.next() != Some(&history.name()),
-            None => self.had_files && history.recoveries() > 0,
-        };
-        let noted = lines.next().and_then(|number| number.parse().ok());
-        if is_another_history || noted > Some(self.log_end.unwrap_or(deletions)) {
-            Since::WentBack
-        } else if self.log_end.is_some() || noted == Some(deletions) {
-            Since::Nothing
-        } else {
-            Since::Deletions
-        }
+    pub fn read(&self) -> Option<Note> {
+        let text = fs::read_to_string(&self.path).or_else(|_| fs::read_to_string(&self.beside)).ok()?;
+        let line = |nth| text.lines().nth(nth).unwrap_or_default();
+        Some(Note { name: line(0).into(), deletions: line(1).parse().ok(), mark: line(2).parse().ok() })
+    }
+
+    /// Whether files that have no note may be of another `history`. In a larger cluster they usually came by a restore or a growth.
+    pub fn is_missed_in(&self, history: Lineage) -> bool {
+        self.had_files && (history.recoveries() > 0 || self.path != self.beside)
     }
 
     /// If the disk refuses it, the note stays as it was.
-    pub fn write(&self, history: Lineage, progress: u64) {
-        let text = format!("{}\n{progress}", history.name());
-        if !fs::read_to_string(&self.path).is_ok_and(|note| note == text) {
-            let draft = self.path.with_extension("draft");
-            drop(fs::write(&draft, text).and_then(|()| fs::rename(&draft, &self.path)));
-            drop(fs::remove_file(draft));
+    pub fn write(&self, note: &Note) {
+        let line = |number: Option<u64>| number.map(|it| it.to_string()).unwrap_or_default();
+        let text = [note.name.clone(), line(note.deletions), line(note.mark)].join("\n");
+        let draft = self.path.with_extension("draft");
+        let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &self.path));
+        if written.is_ok() && self.path != self.beside {
+            drop(fs::remove_file(&self.beside));
         }
+        drop(fs::remove_file(draft));
     }
 
     pub fn remove(&self) {
-        drop(fs::remove_file(&self.path));
+        drop((fs::remove_file(&self.path), fs::remove_file(&self.beside)));
     }
 }

@@ -11,7 +11,7 @@ use ledger::{Dataset, Digest, Ledger};
 use likelihood::Problem;
 use parking_lot::Mutex;
 use tile::Intact;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use transport::{Endpoint, Peer};
 
 use super::Allotment;
@@ -20,7 +20,7 @@ use super::cache::{Cache, Lease, Origin};
 use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files, Named};
-use super::history::HistoryNote;
+use super::history::NoteFile;
 use super::parts::{Download, Parts};
 use super::repairs::Repairs;
 use super::rows::Rows;
@@ -62,7 +62,9 @@ pub struct Datasets {
     /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
     pub(super) transfers: Shares,
     pub(super) account: Arc<Account>,
-    pub(super) history_note: HistoryNote,
+    pub(super) note_file: NoteFile,
+    /// Dropped when the next sweep has ended.
+    pub(super) awaiting_sweep: Mutex<Vec<oneshot::Sender<()>>>,
     pub(super) set_aside: Mutex<Option<api::SetAside>>,
 }
 
@@ -76,7 +78,7 @@ impl Datasets {
     ) -> Self {
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let disk = Disk::open(folder).leaving_room();
-        let history_note = HistoryNote::at_start(&ledger, &disk);
+        let note_file = NoteFile::at_start(&ledger, &disk);
         let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
@@ -96,7 +98,8 @@ impl Datasets {
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
             repairs,
-            history_note,
+            note_file,
+            awaiting_sweep: Mutex::default(),
             set_aside: Mutex::default(),
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),

@@ -184,7 +184,11 @@ impl Copies<'_> {
         for _ in 0..MOST_ORDERS {
             match order(Upload { arrival: Some(self.arrival.id()), ..self.upload.clone() }).await {
                 Err(ledger::Error::TooFewCopies) => {}
-                outcome => return Ok(outcome?),
+                Err(error) => return Err(error.into()),
+                Ok(recorded) => {
+                    self.datasets.note_progress().await;
+                    return Ok(recorded);
+                }
             }
             let era = self.arrival.begin_copies(self.upload.hash).await?;
             if std::mem::replace(&mut self.upload.era, era) == era {

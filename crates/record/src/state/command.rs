@@ -279,4 +279,5 @@ pub enum Reply {
     Uploads(Vec<Progress>),
     Peers(Vec<transport::Peer>),
     Count(u64),
+    Standing(Standing),
 }

@@ -20,6 +20,7 @@ mod keys;
 mod load;
 mod loans;
 mod lost;
+mod marks;
 mod members;
 mod needs;
 mod numbering;
@@ -171,6 +172,8 @@ pub struct State {
     clock_offset: Option<i64>,
     #[serde(default, skip_serializing_if = "is_default")]
     has_format_22: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    marks: marks::Marks,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -195,6 +198,9 @@ impl State {
         let Some(ticket) = ticket else { return self.judge(command, before) };
         if let Some(outcome) = self.tickets.recall(ticket) {
             return outcome;
+        }
+        if self.has_format_22 || !is_default(&self.marks) {
+            self.marks.step();
         }
         let deletion = keys::Deletion::of(&command);
         let outcome = self.judge(command, before);

@@ -40,6 +40,11 @@ impl Numbering {
         self.skips.pop_if(|unused| unused.0 == length as u64);
         self.skips.push((length as u64, id));
     }
+
+    /// The ids from before these last skips then have no place.
+    pub fn keep_last(&mut self, skips: usize) {
+        self.skips.drain(..self.skips.len().saturating_sub(skips));
+    }
 }
 
 /// A clock that is behind the ids still decides how far to skip, so that no two skips are alike.
@@ -54,6 +59,7 @@ impl State {
         self.number_datasets_after(beyond(self.last_dataset() + 1, clock) - 1);
         self.tokens.skip_ids(clock);
         self.uploads_skipped = beyond(self.next_upload(), clock) - self.index;
+        self.marks.skip(clock);
     }
 }
 
