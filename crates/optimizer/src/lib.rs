@@ -187,7 +187,7 @@ pub struct Search {
     scales: Scales,
     /// Why the likelihood has no maximum, if the data show that.
     unbounded: Option<String>,
-    /// Why the model has no effects, if the data need them.
+    /// Why the model has no effects if the data need them, or why some stations lack theirs.
     lacks_effects: Option<String>,
     peaks: Peaks,
     leads: Leads,

@@ -22,6 +22,8 @@ const SAME: Tolerance = Tolerance { of_coordinates: 1e-9, of_width: 1e-6 };
 const NEAR: Tolerance = Tolerance { of_coordinates: 1e-6, of_width: 1e-4 };
 /// However narrow the region is, a file with 15 digits moves a site by up to this share of its coordinates.
 const LAST_DIGITS: f64 = 1e-13;
+/// Beyond those digits, any other station must be this many times as far. Otherwise the site may really lie between the two.
+const CLEARANCE: f64 = 100.0;
 
 /// How many new sites could not be matched beyond doubt.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -52,11 +54,9 @@ impl MarkedSites {
     /// These new sites, of which each that differs from a site of the `data` only by rounding has been moved onto that.
     pub fn matched_to(self, data: &Self) -> (Self, NearMisses) {
         let (stations, mut misses, mut moves) = (Stations::of(data), NearMisses::default(), Vec::new());
+        let has_fractions = has_fractions(&self.sites);
         for site in self.rows() {
-            if site % 4_096 == 0 {
-                crate::checkpoint();
-            }
-            let found = stations.find(&self.sites, site);
+            let found = stations.find((&self.sites, has_fractions), site);
             misses.taken += usize::from(matches!(found, Match::InSingle(_)));
             misses.left += usize::from(matches!(found, Match::Near));
             if let Match::Same(station) | Match::InSingle(station) = found {
@@ -74,6 +74,16 @@ impl MarkedSites {
             None => Sites::from_points(all),
         };
         (Self { sites, ..self }, misses)
+    }
+
+    /// How many of the different sites are within rounding of another one.
+    pub fn split_stations(&self) -> usize {
+        let stations = Stations::of(self);
+        let has_twin = |&station: &usize| {
+            let same = stations.distance(SAME, stations.sites.point(station));
+            stations.two_nearest(&stations.sites, station, same).len() > 1
+        };
+        (0..stations.sites.len()).filter(has_twin).count()
     }
 }
 
@@ -93,6 +103,7 @@ struct Stations {
     /// The median distance from the origin. Like the width, it does not depend on a few remote sites.
     size: f64,
     width: f64,
+    has_fractions: bool,
 }
 
 impl Stations {
@@ -103,49 +114,77 @@ impl Stations {
         let sites = data.sites.select(&rows.collect_vec());
         let size = sites.points().map(length).sorted_by(f64::total_cmp).nth((sites.len() - 1) / 2);
         let width = if sites.len() > 1 { length(sites.sides_of_bulk()) } else { f64::INFINITY };
-        Self { keys: sites.points().map(key).collect(), size: size.unwrap_or(0.0), width, sites }
+        let (keys, has_fractions) = (sites.points().map(key).collect(), has_fractions(&sites));
+        Self { keys, size: size.unwrap_or(0.0), width, has_fractions, sites }
     }
 
-    /// Points in space are compared, so the date line and the poles need no care.
-    fn find(&self, new: &Sites, site: usize) -> Match {
-        let point = new.point(site);
+    /// What a tolerance comes to at a point.
+    fn distance(&self, Tolerance { of_coordinates, of_width }: Tolerance, point: [f64; 3]) -> f64 {
         let size = self.size.max(length(point));
-        let [same, near] = [SAME, NEAR]
-            .map(|it| f64::min(it.of_coordinates * size, it.of_width * self.width).max(LAST_DIGITS * size));
-        // Single precision can be coarse beside a small region, so the search goes beyond `near`.
-        let reach = NEAR.of_coordinates * size;
-        let [first, end] = [-2.0, 2.0].map(|side| key(point) + side * reach);
+        f64::min(of_coordinates * size, of_width * self.width).max(LAST_DIGITS * size)
+    }
+
+    /// At most two stations within `reach` of a site, each with its distance, the nearer first. Points in space are compared, so the
+    /// date line and the poles need no care.
+    fn two_nearest(&self, sites: &Sites, site: usize, reach: f64) -> Vec<(usize, f64)> {
+        if site.is_multiple_of(4_096) {
+            crate::checkpoint();
+        }
+        let (own, [first, end]) =
+            (sites.precise_point(site), [-2.0, 2.0].map(|side| key(sites.point(site)) + side * reach));
         let candidates =
             self.keys.partition_point(|&it| it < first)..self.keys.partition_point(|&it| it <= end);
-        let gap = |station: usize| {
-            let (own, its) = (new.precise_point(site), self.sites.precise_point(station));
-            length([0, 1, 2].map(|axis| (own[axis] - its[axis]).hi))
+        let with_gap = |station: usize| {
+            let its = self.sites.precise_point(station);
+            (station, length([0, 1, 2].map(|axis| (own[axis] - its[axis]).hi)))
         };
-        let Some(nearest) = candidates.clone().min_by(|&a, &b| gap(a).total_cmp(&gap(b))) else {
-            return Match::Elsewhere;
+        candidates
+            .map(with_gap)
+            .filter(|it| it.1 <= reach)
+            .k_smallest_by(2, |a, b| a.1.total_cmp(&b.1))
+            .collect()
+    }
+
+    fn find(&self, (new, has_fractions): (&Sites, bool), site: usize) -> Match {
+        let point = new.point(site);
+        let size = self.size.max(length(point));
+        // Single precision can be coarse beside a small region, so this search takes no account of its width.
+        let (nearest, gap, next_gap) = match self.two_nearest(new, site, NEAR.of_coordinates * size)[..] {
+            [(nearest, gap)] => (nearest, gap, f64::INFINITY),
+            [(nearest, gap), (_, next_gap)] => (nearest, gap, next_gap),
+            _ => return Match::Elsewhere,
         };
-        if gap(nearest) <= same {
+        if gap <= LAST_DIGITS * size || gap <= self.distance(SAME, point).min(next_gap / CLEARANCE) {
             return Match::Same(nearest);
         }
-        let is_alone = candidates.filter(|&it| gap(it) <= reach).eq([nearest]);
-        let are_degrees = new.degrees().is_some();
-        match agree_in_single([as_given(new, site), as_given(&self.sites, nearest)], are_degrees) {
-            true if is_alone => Match::InSingle(nearest),
-            agree if agree || gap(nearest) <= near => Match::Near,
-            _ => Match::Elsewhere,
+        let (own, its) = (as_given(new, site), as_given(&self.sites, nearest));
+        let [is_rounded, is_station_rounded] =
+            [[own, its], [its, own]].map(|pair| is_rounding(pair, new.degrees().is_some()));
+        let is_in_single = is_rounded && has_fractions || is_station_rounded && self.has_fractions;
+        if is_in_single && next_gap.is_infinite() {
+            Match::InSingle(nearest)
+        } else if is_rounded || is_station_rounded || gap <= self.distance(NEAR, point) {
+            Match::Near
+        } else {
+            Match::Elsewhere
         }
     }
 }
 
-/// Whether one site is what single precision has made of the other.
-fn agree_in_single([a, b]: [[f64; 3]; 2], are_degrees: bool) -> bool {
-    let is_rounding = |rounded: [f64; 3], mut full: [f64; 3]| {
-        if are_degrees {
-            full[0] = longitudes::nearest(full[0], rounded[0]);
-        }
+/// Sites in whole metres fit into single precision without having been rounded to it. So only others are taken to have been.
+fn has_fractions(sites: &Sites) -> bool {
+    (0..sites.len()).flat_map(|site| as_given(sites, site)).any(|it| it.fract() != 0.0)
+}
+
+/// Whether the first site is what single precision has made of the second. A longitude may have been turned before that, or after.
+fn is_rounding([rounded, full]: [[f64; 3]; 2], are_degrees: bool) -> bool {
+    let agree = |rounded: [f64; 3], full: [f64; 3]| {
         izip!(rounded, full).all(|(rounded, full)| rounded as f32 == full as f32 && is_single(rounded))
     };
-    is_rounding(a, b) || is_rounding(b, a)
+    let turned = |[lon, lat, z]: [f64; 3], towards: [f64; 3]| {
+        [if are_degrees { longitudes::nearest(lon, towards[0]) } else { lon }, lat, z]
+    };
+    agree(rounded, turned(full, rounded)) || agree(turned(rounded, full), full)
 }
 
 /// Whether a number has been in single precision. A file has it with many digits, or with the fewest that give it back.

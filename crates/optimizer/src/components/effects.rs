@@ -10,18 +10,30 @@ use crate::scales::Scales;
 /// The first guess at their variance, as a share of the values' mean square.
 const FIRST_SHARE: f64 = 0.1;
 
-/// The options with [automatic](Effects::Automatic) effects decided, and a warning if the data need effects that it cannot have.
+/// The options with [automatic](Effects::Automatic) effects decided, and a warning if the data need effects that it cannot have,
+/// or if rounding has split their stations.
 pub fn decided(options: &Optimize, marked: &MarkedSites) -> Result<(Optimize, Option<String>), Error> {
     let is_open = options.effects == Some(Effects::Automatic) && options.model()?.effect_variance().is_none();
     let most = if options.model()?.is_of_panels() { usize::MAX } else { MAX_LEVELS };
-    Ok(match is_open.then(|| marked.series_in_panel()).flatten() {
+    let (options, warning) = match is_open.then(|| marked.series_in_panel()).flatten() {
         // The level of a lone site could not be told from the mean.
         None | Some(..=1) => (options.clone(), None),
         Some(series) if series <= most => {
             (Optimize { effects: Some(Effects::Sites), ..options.clone() }, None)
         }
         Some(series) => (options.clone(), Some(too_many_sites(series))),
-    })
+    };
+    let model = options.model()?;
+    let has_stations = is_open && marked.times().is_some()
+        || model.value("drift_variance").is_some()
+        || model.effect_variance().is_some() && !matches!(options.effects, Some(Effects::Column(_)));
+    let split = has_stations.then(|| marked.split_stations()).filter(|&count| count > 0).map(|count| {
+        format!(
+            "{count} sites of the data differ from another only by rounding, yet count as stations of their own; if they \
+             are one station, give its rows the very same coordinates and fit again"
+        )
+    });
+    Ok((options, split.or(warning)))
 }
 
 pub struct RandomEffects;
