@@ -45,3 +45,9 @@ def test_a_screening_warns_if_either_of_two_stations_may_be_the_faulty_one(clust
 def test_sensors_that_the_mean_ties_together_are_judged_together(cluster, scene):
     found = totals(cluster, "sensors", scene, range(8))
     assert found["faulty_missed"] == found["sound_flagged"] == 0, found
+
+
+@pytest.mark.parametrize(("scene", "seed"), [("1_above_a_hill", 9076), ("1_above_a_hill_spacetime", 9091)])
+def test_an_echo_in_most_of_a_sensors_rows_is_judged_with_the_others(cluster, scene, seed):
+    found = totals(cluster, "sensors", scene, [seed])
+    assert found["faulty_missed"] == found["sound_flagged"] == 0, found

@@ -64,9 +64,20 @@ The exact columns alone still left 4 of those 12 networks wrong. It took three m
 
 A shift of 40 is near the limit. In the eight misses that we held against dense algebra, the true set cost more than the flagged one. Two mountains alone cannot be told apart, and 98 of those networks warn.
 
-**Left.** The wrong flags without a warning are not traced. Nor does the test help where a fit has absorbed the faults: two of 14 sensors that are 60 or 100 too high are missed as often as before.
+**The five wrong flags without a warning** were traced by dense algebra:
+
+- In two, the search had taken the hill's echo for a fault of 29 of its 30 rows. The test saw a sound sensor with mended values, and so no reason to flag the mountain, which was better by 37 and 54.
+  Now such a long stretch takes part in place of its sensor, if the mean can carry an echo. The columns are measured again when those stretches change.
+- Two under `spacetime` are stretches of 6.3 and 6.9 standard errors, and so over the limit of 6. That scene draws a drift which its model lacks.
+- One is a stretch of 5.7 exact standard errors, which its approximate variance put over the limit.
+
+With that, the same 300 networks of the first, second and fourth rows have 6 misses in place of 8, and 3 wrong flags without a warning in place of 5. Two are the drifts above.
+
+**Left.** The third is new, by another path of the search (seed 9025 under `spacetime`). A stretch of 23 rows was shifted on trial, and then reversed by a shift of its whole sensor. Each of the two vouches for the other,
+and so 7 rows stay flagged at 3.9 standard errors. Dropping the trials whenever the joint test changes the flags may mend that, and has not been tried.
+Five searches do not settle, and say so. In the two that were traced, the search goes round a cycle that has only short suspects at the tenth round, so that round gets no test. Nor does the test help where a fit has absorbed the faults: two of 14 sensors that are 60 or 100 too high are missed as often as before.
 `bench/screening.py` plants only spikes and months, and was not run.
 
-**Tests.** `numbers/a_faulty_mountain_station_gets_a_sound_hill_station_flagged`, and the last of `test_calibration.py`.
+**Tests.** `numbers/a_faulty_mountain_station_gets_a_sound_hill_station_flagged`, and the last two of `test_calibration.py`.
 
 Cost: a round for each sensor that is measured, and one after them. Clean data pays only if some sensor is over about 3.5 standard errors.

@@ -5,6 +5,9 @@
 //!
 //! A shift of one sensor moves every sensor's sum of `x` by exactly their covariance, with the mean fitted afresh. So one round
 //! *measures* a column of that matrix, by any method. Only flagged sensors are measured, and those that might replace or join them.
+//! The search may have taken an echo for a fault of most of a sensor's rows. Those rows then take part in place of the whole sensor.
+
+use std::ops::Range;
 
 use itertools::{Itertools, chain, izip};
 use serde::{Deserialize, Serialize};
@@ -40,7 +43,11 @@ const PATIENCE: usize = 10;
 /// What the joint test has found so far.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Joint {
+    /// The sensors of which only a long stretch takes part, each with its places.
+    stretches: Vec<(usize, Range<usize>)>,
     columns: Vec<Column>,
+    /// How many columns it has measured. Those for other stretches have been dropped.
+    rounds: usize,
     changes: usize,
 }
 
@@ -62,9 +69,19 @@ pub enum Outcome {
 }
 
 impl Joint {
-    /// Each sensor that has been measured, with the variance of its sum.
+    /// Each sensor that has been measured as a whole, with the variance of its sum.
     pub fn variances(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.columns.iter().map(|it| (it.sensor, it.covariances[it.place]))
+        let wholes = self.columns.iter().filter(|it| self.stretch(it.sensor).is_none());
+        wholes.map(|it| (it.sensor, it.covariances[it.place]))
+    }
+
+    fn stretch(&self, sensor: usize) -> Option<&Range<usize>> {
+        self.stretches.iter().find(|it| it.0 == sensor).map(|it| &it.1)
+    }
+
+    /// Those of a sensor that take part.
+    pub fn places(&self, series: &Series, sensor: usize) -> Range<usize> {
+        self.stretch(sensor).unwrap_or(&series.sensors[sensor]).clone()
     }
 
     fn subsets<'a>(&self, wholes: &'a [Whole]) -> (Subsets<'a>, Vec<&Column>) {
@@ -102,7 +119,7 @@ impl Joint {
         let (work, [fewest, most]) = MOST_WORK;
         // A column goes through the ledger, and so do the wholes, which take as much as six.
         let room = (2 * MOST_KEPT).checked_div(wholes.len())?.saturating_sub(6);
-        (self.columns.len() < (work / rows).clamp(fewest, most).min(room)).then_some(())?;
+        (self.rounds < (work / rows).clamp(fewest, most).min(room)).then_some(())?;
         let is_open = |&(place, it): &(usize, &Whole)| {
             it.price.is_some() && self.columns.iter().all(|column| column.place != place)
         };
@@ -134,8 +151,14 @@ impl Joint {
 
 /// Whether the search should get the test before it has settled. It can shift and withdraw the echoes of a missed sensor for ever.
 pub(super) fn is_overdue(rounds: usize, series: &Series, unsettled: &[Suspect]) -> bool {
-    let is_long = |it: &Suspect| it.places.len() > 1 && 2 * it.places.len() > series.sensors[it.sensor].len();
-    rounds.is_multiple_of(PATIENCE) && rounds < MOST_ROUNDS && unsettled.iter().any(is_long)
+    rounds.is_multiple_of(PATIENCE)
+        && rounds < MOST_ROUNDS
+        && unsettled.iter().any(|it| is_long(series, &it.places))
+}
+
+/// Whether these are most of a sensor's places.
+fn is_long(series: &Series, places: &Range<usize>) -> bool {
+    places.len() > 1 && 2 * places.len() > series.sensors[series.sensor_at(places.start)].len()
 }
 
 /// The same `wholes`, but those that could be [masking](MASKING) themselves get the model's own price.
@@ -146,7 +169,12 @@ fn on_trial(wholes: &[Whole]) -> Vec<Whole> {
 impl Screening {
     /// The `evidence` must be of the values that its own faults have mended.
     pub(super) fn judged_jointly(&self, evidence: &Evidence, leverage: &Leverage, limit: f64) -> Outcome {
-        let (series, wholes) = (evidence.series, self.wholes(evidence, leverage, limit));
+        let (series, stretches) = (evidence.series, self.possible_echoes(evidence.series, leverage));
+        if stretches != self.joint.stretches {
+            let joint = Joint { stretches, columns: Vec::new(), ..self.joint };
+            return Self { joint, ..self.clone() }.judged_jointly(evidence, leverage, limit);
+        }
+        let wholes = self.wholes(evidence, leverage, limit);
         if let Some(next) = self.measuring(series, &wholes).or_else(|| self.with_best_set(series, &wholes)) {
             return Outcome::Again(next.into());
         }
@@ -171,21 +199,43 @@ impl Screening {
         let mut next = Self { stage: Stage::Searching, ..self.clone() };
         let (_, step) = next.faults.pop().expect("the last fault is the step");
         let covariances = wholes.iter().map(|it| (it.sum - sum(it.sensor)) / step).collect();
+        next.joint.rounds += 1;
         next.joint.columns.push(Column { sensor: wholes[place].sensor, place, covariances });
         next.measuring(series, wholes).or_else(|| next.with_best_set(series, wholes)).unwrap_or(next)
+    }
+
+    /// Each sensor whose faults leave it a few sound rows, with its long one, if the mean can carry an echo.
+    fn possible_echoes(&self, series: &Series, leverage: &Leverage) -> Vec<(usize, Range<usize>)> {
+        if series.sensors.iter().all(|own| own.len() == 1 || leverage.left(own) >= 1.0 - MASKING) {
+            return Vec::new();
+        }
+        let shifted = Shifted::by(self.faults.iter(), series.rows.len());
+        let long = self.faults.iter().map(|it| &it.0).filter(|it| is_long(series, it));
+        let of_sensor = |(sensor, all): (usize, Vec<&Range<usize>>)| {
+            let (own, places) = (&series.sensors[sensor], all.into_iter().exactly_one().ok()?);
+            (places != own && !shifted[own.clone()].iter().all(Shifted::is_faulty))
+                .then(|| (sensor, places.clone()))
+        };
+        let by_sensor = long.into_group_map_by(|it| series.sensor_at(it.start));
+        by_sensor.into_iter().filter_map(of_sensor).sorted_by_key(|it| it.0).collect()
     }
 
     /// The sensors that take part. They are the same in every round.
     fn wholes(&self, evidence: &Evidence, leverage: &Leverage, limit: f64) -> Vec<Whole> {
         let shifts = self.faults.iter().map(|(places, shift)| (places, *shift)).into_grouping_map().sum();
         let shifted = Shifted::by(self.faults.iter(), evidence.series.rows.len());
-        let whole = |(sensor, own): (usize, &std::ops::Range<usize>)| {
+        let whole = |(sensor, own): (usize, &Range<usize>)| {
             let left = leverage.left(own);
             let (factor, misfit, left) = match evidence.wholes[sensor] {
                 Some(misfit) => (FOR_STRETCHES, misfit, left),
                 None if own.len() == 1 && left < 1.0 - LEAST_LEVERAGE => (1.0, 1.0, 1.0),
                 None => return None,
             };
+            if let Some(places) = self.joint.stretch(sensor) {
+                let (sum, rough) = (evidence.sum(places), evidence.of_known[places]);
+                let price = (rough > 0.0).then_some((factor * limit).powi(2));
+                return Some(Whole { sensor, sum, rough, left, price, misfit: 1.0, shift: shifts[places] });
+            }
             // The search may have covered a sensor with several stretches, or have given some of its rows their shift back.
             let (rows, known) = (&shifted[own.clone()], shifts.get(own).copied());
             let is_covered = rows.iter().all(Shifted::is_faulty);
@@ -205,7 +255,8 @@ impl Screening {
     fn measuring(&self, series: &Series, wholes: &[Whole]) -> Option<Self> {
         let place = self.joint.wanted(&on_trial(wholes), series.rows.len())?;
         let mut next = Self { stage: Stage::Measuring(wholes.into(), place), ..self.clone() };
-        next.faults.push((series.sensors[wholes[place].sensor].clone(), wholes[place].rough.sqrt().recip()));
+        next.faults
+            .push((self.joint.places(series, wholes[place].sensor), wholes[place].rough.sqrt().recip()));
         Some(next)
     }
 
@@ -219,7 +270,7 @@ impl Screening {
         let mut next = self.clone();
         next.joint.changes += 1;
         for (nth, whole, change) in izip!(0.., &subsets.wholes, best.changes) {
-            let own = &series.sensors[whole.sensor];
+            let own = &self.joint.places(series, whole.sensor);
             match (next.faults.iter().rposition(|fault| fault.0 == *own), best.set >> nth & 1 == 1) {
                 (Some(known), true) => next.faults[known].1 += change,
                 (Some(_), false) => next.faults.retain(|fault| fault.0 != *own),

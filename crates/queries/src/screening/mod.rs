@@ -143,7 +143,8 @@ impl Screening {
         let series = Series::new(marked, model);
         if let Stage::Measuring(wholes, place) = &self.stage {
             let entries = evidence::entries(&series, (values, model), left_out);
-            let sum = |sensor: usize| entries[series.sensors[sensor].clone()].iter().map(|it| it[0]).sum();
+            let sum =
+                |sensor: usize| entries[self.joint.places(&series, sensor)].iter().map(|it| it[0]).sum();
             return Some(self.after_measuring(&series, (wholes, *place), sum));
         } else if self.stage != Stage::Searching {
             return self.after_last_round(left_out, &series, (values, model), limit);
