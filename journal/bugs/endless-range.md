@@ -32,7 +32,7 @@ Case 7006:687 now converges at 208.108, on the bound of the range, after 4 evalu
 
 Refusing such a fit was the other option. It would have thrown away estimates that are within 0.2 of the best, and that map as well.
 
-**Left.** Over 2,000 rows, or with a free `shift`, the wall is where it was. And double-double has a wall of its own: a plane whose noise is 1e-9 of its values ends unconverged, and says so.
+**Left.** Over 2,000 rows, or with a free `shift`, the wall is where it was. And double-double has a wall of its own: a plane can end unconverged once its noise is below about 1e-4 of its values, and says so.
 Put the trend in the mean, or fix the range.
 
 **Tests.** `test_precise_gradient.py`, against 60 digits. In `tests/bugs/fits`, `a_strong_trend_keeps_reml_from_converging.py` and `a_climb_by_differences_converges_on_a_slope.py`.

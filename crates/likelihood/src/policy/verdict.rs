@@ -99,10 +99,10 @@ pub enum Refusal {
     /// The covariates or the new sites cannot be used.
     #[error("{0}")]
     Input(String),
-    /// The log-likelihood passed, but the predictions did not.
+    /// The log-likelihood passed, but its predictions or its gradient did not.
     #[error(
-        "the prediction variances cannot be vouched for even in double precision; raise the nugget, or lower \
-         the range or the smoothness"
+        "the prediction variances or the gradient cannot be vouched for even in double precision; raise the nugget, \
+         or lower the range or the smoothness"
     )]
     Unpredictable,
     /// The simulation behind its draws cannot be vouched for.
