@@ -8,14 +8,14 @@ import json
 import urllib.request
 
 from _storage_nodes import Nodes
-from cluster import metric, wait_until
+from cluster import wait_until
 from verdict import verdict
 
 with Nodes(3, seeds=3, flags=["--failure-timeout=2"]) as nodes:
     nodes.found()
     nodes.await_voters(3)
     nodes.kill(2)
-    wait_until(lambda: metric(nodes, "cluster_voters") == 2, "the third to lose its vote")
+    wait_until(lambda: nodes.seats() == 2, "the third to lose its vote")
     nodes.wipe(2)
     nodes.restart(2)
     with urllib.request.urlopen(f"{nodes.urls[2]}/v1/ready") as reply:

@@ -5,7 +5,7 @@ A right program goes on: every node is up, and only one disk was lost.
 """
 
 from _storage_nodes import Nodes
-from cluster import metric, wait_until
+from cluster import wait_until
 from samples import POINT, sites
 from verdict import verdict
 
@@ -15,7 +15,7 @@ with Nodes(3, seeds=3, flags=["--failure-timeout=2"]) as nodes:
     fit = nodes.new_fit(nodes.upload(sites(100)))
     nodes.evaluate(fit, POINT)
     nodes.kill(2)
-    wait_until(lambda: metric(nodes, "cluster_voters") == 2, "the third to lose its vote")
+    wait_until(lambda: nodes.seats() == 2, "the third to lose its vote")
     nodes.evaluate(fit, POINT)
     nodes.kill(1)
     nodes.wipe(1)

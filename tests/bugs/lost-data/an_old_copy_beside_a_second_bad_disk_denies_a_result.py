@@ -6,7 +6,7 @@ serve it.
 import shutil
 
 from _storage_nodes import Nodes, patiently
-from cluster import metric, wait_until
+from cluster import wait_until
 from samples import POINT, sites
 from verdict import verdict
 
@@ -19,7 +19,7 @@ def states(second_fault):
         if second_fault == "empty":
             nodes.kill(2)
             wait_until(
-                lambda: patiently(lambda: metric(nodes, "cluster_voters"), 30) == 2, "the third to lose its vote"
+                lambda: nodes.seats() == 2, "the third to lose its vote"
             )
         voters = [node for node in range(3) if not nodes.has_exited(node)]
         nodes.kill(*voters)

@@ -46,11 +46,17 @@ impl Standstill {
 }
 
 /// Why the gate is shut, if there is anything to say. Only the reasons for a proved standstill advise a recovery.
-pub fn reason(absent: Vec<SocketAddr>, is_first_start: bool, is_proved: bool) -> Option<Error> {
+pub fn reason(
+    absent: Vec<SocketAddr>,
+    evidence: &Evidence,
+    is_first_start: bool,
+    is_proved: bool,
+) -> Option<Error> {
     match () {
         _ if absent.is_empty() => is_proved.then_some(Error::TooFewLogs),
         _ if is_first_start => Some(Error::FirstVotersAwaited(absent)),
         _ if is_proved => Some(Error::VotersStopped(absent)),
+        _ if evidence.shows_a_standstill() => Some(Error::VotersJustStopped(absent)),
         _ => Some(Error::VotersAwaited(absent)),
     }
 }
@@ -79,7 +85,7 @@ mod tests {
         let is_proved = Vec::from_iter(proofs).pop().unwrap();
         let last = rounds.last().unwrap();
         let absent = last.voters.difference(&last.heard).copied().collect();
-        reason(absent, false, is_proved).is_some_and(|why| why.to_string().contains("cholla recover"))
+        reason(absent, last, false, is_proved).is_some_and(|why| why.to_string().contains("cholla recover"))
     }
 
     #[test]
