@@ -4,7 +4,8 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-PAGES = [page for kind in ("*.md", "docs/*.md", "clients/*/*.md", "tests/*/*.md", "journal/**/*.md") for page in ROOT.glob(kind)]
+KINDS = "*.md", "docs/*.md", "clients/*/*.md", "tests/*/*.md", "journal/**/*.md"
+PAGES = [page for kind in KINDS for page in ROOT.glob(kind)]
 
 
 def prose(page):

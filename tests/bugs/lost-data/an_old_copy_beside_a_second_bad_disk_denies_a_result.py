@@ -5,7 +5,7 @@ serve it.
 
 import shutil
 
-from _storage_nodes import Nodes, patiently
+from _storage_nodes import Nodes
 from cluster import wait_until
 from samples import POINT, sites
 from verdict import verdict
