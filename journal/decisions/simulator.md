@@ -33,7 +33,7 @@ Clients on every node make datasets, fits, evaluations and tokens, and revoke to
 After the faults, every node must acknowledge writes within 120 s, the voters must be whole again, and all facts are put once more.
 A recovery or a restore excuses only what its disk was not known to have, and issued tokens. It never excuses a revocation or a repeated id, but for the `seq` of a lost evaluation.
 
-`record` asserts its invariants after each command, there and in its own tests. A release does not, since one bad command would then stop every voter at every start.
+openraft's debug assertions are on. `record` asserts its invariants after each command, there, in its own tests and in any debug build. A release does not, since one bad command would then stop every voter at every start.
 
 ## Why scenes are aimed
 
