@@ -12,6 +12,6 @@ A leader [makes way](closed-port.md) when the voters' heartbeats do not arrive, 
 
 Sending calls on the heartbeats' connection was the other option. Long calls would delay heartbeats, and that leader could still take in no new node.
 
-**Test.** The scene `closed_port`. It has not been reproduced on real sockets.
+**Test.** The scene `closed_port`, and on real sockets `hangs/a_leader_that_takes_no_new_connections_stays_in_office`.
 
-Cost: one look into a map for each call to the leader. Requests through other nodes fail for about a quarter of a minute before the lead moves.
+Cost: one look into a map for each call to the leader. Requests through other nodes fail for 14 to 29 s before the lead moves.
