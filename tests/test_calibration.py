@@ -51,3 +51,9 @@ def test_sensors_that_the_mean_ties_together_are_judged_together(cluster, scene)
 def test_an_echo_in_most_of_a_sensors_rows_is_judged_with_the_others(cluster, scene, seed):
     found = totals(cluster, "sensors", scene, [seed])
     assert found["faulty_missed"] == found["sound_flagged"] == 0, found
+
+
+def test_a_trial_and_its_reversal_do_not_keep_each_other_in_place(cluster):
+    """Between them they flagged the last 7 rows of a sound sensor."""
+    found = totals(cluster, "sensors", "1_above_a_hill_spacetime", [9025])
+    assert found["faulty_missed"] == found["sound_flagged"] == found["warned"] == 0, found

@@ -203,7 +203,8 @@ impl Screening {
             if !chosen.is_empty() {
                 return self.without_crowd(&series, &chosen, (values, model), cost).or(Some(next));
             } else if let Some(next) = next
-                .without_far_sensors(&evidence, (values, model), limit)
+                .without_reversed_trial(&series)
+                .or_else(|| next.without_far_sensors(&evidence, (values, model), limit))
                 .or_else(|| next.without_wild_rows(&series, (values, model)))
             {
                 return Some(next);
@@ -299,6 +300,20 @@ impl Screening {
             })
         };
         series.sensors.iter().enumerate().filter_map(reversal).collect()
+    }
+
+    /// If a trial has been [reversed](Self::reversals): the state in which the rows on its other side are faults of their own.
+    /// Otherwise the trial and the reversal would each be judged with the other in place, and both would stay.
+    fn without_reversed_trial(&self, series: &Series) -> Option<Self> {
+        let shifted = Shifted::by(self.faults.iter(), series.rows.len());
+        let is_reversed = |places: &&Range<usize>| {
+            self.tried.contains(places) && !shifted[(*places).clone()].iter().any(Shifted::is_faulty)
+        };
+        let trial = self.faults.iter().map(|fault| &fault.0).find(is_reversed)?;
+        let (own, mut next) = (&series.sensors[series.sensor_at(trial.start)], self.clone());
+        next.faults.retain(|fault| !own.contains(&fault.0.start));
+        next.faults.extend(shifts::faulty_runs(&shifted[own.clone()], own.start));
+        Some(next)
     }
 
     /// What has been [measured](Self::measured), with what the `evidence` shows of the last steps.

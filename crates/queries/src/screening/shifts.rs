@@ -52,6 +52,14 @@ pub fn of_most(rows: &[Shifted]) -> f64 {
     median(rows.iter().map(|row| row.total).collect()).expect("a sensor has a row")
 }
 
+/// A fault for each run of faulty `rows` with one shift. They begin at this `place`.
+pub fn faulty_runs(rows: &[Shifted], mut place: usize) -> impl Iterator<Item = (Range<usize>, f64)> {
+    rows.chunk_by(|a, b| a == b).filter_map(move |run| {
+        place += run.len();
+        run[0].is_faulty().then(|| (place - run.len()..place, run[0].total))
+    })
+}
+
 /// The shift of a whole sensor that makes some of its shifted `rows` the sound ones, if that explains it best.
 ///
 /// A step in a series does not show which side is wrong. The sensor's level does: it suggests the shift `wanted`. Each choice costs
