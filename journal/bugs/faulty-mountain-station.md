@@ -73,11 +73,42 @@ A shift of 40 is near the limit. In the eight misses that we held against dense 
 
 With that, the same 300 networks of the first, second and fourth rows have 6 misses in place of 8, and 3 wrong flags without a warning in place of 5. Two are the drifts above.
 
-**Left.** The third is new, by another path of the search (seed 9025 under `spacetime`). A stretch of 23 rows was shifted on trial, and then reversed by a shift of its whole sensor. Each of the two vouches for the other,
-and so 7 rows stay flagged at 3.9 standard errors. Dropping the trials whenever the joint test changes the flags may mend that, and has not been tried.
-Five searches do not settle, and say so. In the two that were traced, the search goes round a cycle that has only short suspects at the tenth round, so that round gets no test. Nor does the test help where a fit has absorbed the faults: two of 14 sensors that are 60 or 100 too high are missed as often as before.
+The third is new, by another path of the search (seed 9025 under `spacetime`). A stretch of 23 rows was shifted on trial, and then reversed by a shift of its whole sensor. Each of the two vouches for the other,
+and so 7 rows stay flagged at 3.9 standard errors. That is [mended](#a-trial-and-its-reversal).
+
+**Left.** Five searches do not settle, and say so. In the two that were traced, the search goes round a cycle that has only short suspects at the tenth round, so that round gets no test. Nor does the test help where a fit has absorbed the faults: two of 14 sensors that are 60 or 100 too high are missed as often as before.
 `bench/screening.py` plants only spikes and months, and was not run.
 
 **Tests.** `numbers/a_faulty_mountain_station_gets_a_sound_hill_station_flagged`, and the last two of `test_calibration.py`.
 
 Cost: a round for each sensor that is measured, and one after them. Clean data pays only if some sensor is over about 3.5 standard errors.
+
+## A trial and its reversal
+
+**Cause.** With the reversal in place, the trial's 23 rows had an excess of 1.07 over their limit, so it stayed. The reversal was under its limit, but is kept while the stretch that it reverses is there. The 7 rows that the two flagged were never judged.
+
+**Fix** (`without_reversed_trial`). Once the search has settled, a sensor with a reversed trial gets one fault for each run of its flagged rows, in place of those that it had. The next round judges these like any other, which costs a round or more.
+Dropping the trials whenever the joint test changes the flags also mended this seed. It was not measured further, since it would leave such a pair wherever that test changes nothing.
+
+**Measured** by the `sensors` study, with 100 networks each. The seeds from 12000 on were fresh. Each cell has the count before, and now.
+
+| Faulty | Seeds from | One is missed | A sound one is flagged | And no warning |
+|---|---|---|---|---|
+| a mountain above a hill | 9000 | 1; 1 | 0; 0 | 0; 0 |
+| | 12000 | 2; 2 | 0; 0 | 0; 0 |
+| the same under `spacetime` | 9000 | 2; 2 | 4; 3 | 3; 2 |
+| | 12000 | 3; 3 | 5; 5 | 3; 3 |
+| 5 of 24, under a quadratic trend | 9000 | 3; 3 | 3; 3 | 0; 0 |
+| | 12000 | 2; 2 | 2; 2 | 0; 0 |
+| 3 of 24, under it, by only 40 | 12000 | 51; 51 | 3; 3 | 1; 1 |
+| 1 of 3 on mountains | 12000 | 0; 0 | 0; 0 | 0; 0 |
+
+In 100 panels of 30 by 60 of the `screening` study, no row of a planted stretch was missed, and none beside it was flagged, before or now.
+
+**Left.** The fresh seeds have four wrong flags without a warning, which the fix does not touch. They were traced, but not held against dense algebra, and no fix was tried.
+
+- Seeds 12036 and 12060 flag a stretch just over its limit, as the two drifts above do.
+- Seed 12043 flags 29 rows of the hill and misses the mountain, although the joint test measures both. Its scene too has a drift that the model lacks.
+- Seed 12077, with shifts of 40, flags a sound sensor and misses a faulty one.
+
+**Tests.** `test_a_trial_and_its_reversal_do_not_keep_each_other_in_place`, which failed before. `numbers/a_sound_hill_is_flagged_where_the_model_lacks_a_drift` is seed 12043, and is expected to fail.

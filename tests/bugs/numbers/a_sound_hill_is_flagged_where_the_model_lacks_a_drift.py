@@ -1,0 +1,14 @@
+"""A mountain station reads 200 too high, and all drift, which `spacetime` lacks. The sound hill is flagged instead.
+
+A right screening flags the mountain alone, or warns.
+"""
+
+import tempfile
+
+from calibration import totals
+from cluster import Cluster
+from verdict import verdict
+
+with tempfile.TemporaryDirectory() as folder, Cluster(1, folder) as cluster:
+    found = totals(cluster, "sensors", "1_above_a_hill_spacetime", [12043])
+verdict(found["and_no_warning"] > 0, f"in one network: {found}")
