@@ -22,7 +22,8 @@ Every text that names a recovery, or moving a folder away, was read again:
 The status, the page and the clients have no such advice of their own.
 
 The proof (`ledger/src/survey/advice.rs`) is that for two failure timeouts, in every round, no leader has answered this node, it is a voter, it has heard a majority's disks, and each other voter's machine has refused the connection.
-Only then do `TooFewLogs` and the new `VotersStopped` appear. Until then, such a round says only to start the stopped voters; without that, `a_shutdown_that_waits_for_each_node_leaves_two_voters` found no remedy in the refusal. These options were weighed, and not built:
+Only then do `TooFewLogs` and the new `VotersStopped` appear. Short of that proof, a node says only to start the voters whose machines refuse connections, if more nodes answer than refuse (`VotersNotRunning`).
+Without that, `a_shutdown_that_waits_for_each_node_leaves_two_voters` found no remedy in the refusal. A first try asked for the proof without its wait, which one voter of two can never have. These options were weighed, and not built:
 
 | Option | Why not |
 |---|---|

@@ -255,12 +255,13 @@ pub enum Error {
          operator should start them (with an empty folder if the disk is lost) or, if they are gone for good, {RECOVER}"
     )]
     VotersStopped(Vec<SocketAddr>),
-    /// As [`Self::VotersStopped`], but not yet for so long that a restart or an election is ruled out.
+    /// As [`Self::VotersStopped`], but without proof that only a recovery could replace them.
     #[error(
         "the cluster is waiting for the voters at {0:?}, which are not running and whose disks may hold saved results; an \
-         operator should start them (with an empty folder if the disk is lost)"
+         operator should start them (with an empty folder if the disk is lost). If they are gone for good, see \
+         \"When there is no quorum\" in docs/operations.md"
     )]
-    VotersJustStopped(Vec<SocketAddr>),
+    VotersNotRunning(Vec<SocketAddr>),
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -336,7 +337,7 @@ impl Error {
             }
             Self::BrokenSeal | Self::TooManyUploads { .. } | Self::UpgradeAwaited => "unavailable",
             Self::FirstVotersAwaited(_) | Self::TooFewLogs | Self::RecordFull { .. } => "unavailable",
-            Self::VotersStopped(_) | Self::VotersJustStopped(_) => "unavailable",
+            Self::VotersStopped(_) | Self::VotersNotRunning(_) => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::WasRefused(refusal) => refusal.code(),
@@ -357,7 +358,7 @@ impl Error {
             Self::Unavailable
                 | Self::VotersAwaited(_)
                 | Self::VotersStopped(_)
-                | Self::VotersJustStopped(_)
+                | Self::VotersNotRunning(_)
                 | Self::Unfounded
                 | Self::FirstVotersAwaited(_)
                 | Self::LongerLog(_)

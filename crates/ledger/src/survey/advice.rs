@@ -31,6 +31,13 @@ impl Evidence {
         let is_voter = self.voters.contains(&self.me);
         !self.is_led && is_voter && hears_most && self.voters.iter().all(is_accounted_for)
     }
+
+    /// Whether the `absent` voters are most likely not running: their machines refuse connections, while more nodes answer.
+    fn shows_stopped(&self, absent: &[SocketAddr]) -> bool {
+        !self.is_led
+            && absent.iter().all(|it| self.stopped.contains(it))
+            && self.heard.len() > self.stopped.len()
+    }
 }
 
 /// Since when every round has shown that the cluster cannot go on by itself.
@@ -56,7 +63,7 @@ pub fn reason(
         _ if absent.is_empty() => is_proved.then_some(Error::TooFewLogs),
         _ if is_first_start => Some(Error::FirstVotersAwaited(absent)),
         _ if is_proved => Some(Error::VotersStopped(absent)),
-        _ if evidence.shows_a_standstill() => Some(Error::VotersJustStopped(absent)),
+        _ if evidence.shows_stopped(&absent) => Some(Error::VotersNotRunning(absent)),
         _ => Some(Error::VotersAwaited(absent)),
     }
 }
@@ -95,6 +102,17 @@ mod tests {
         assert!(advises_recovery(&[&round(&[1, 2, 3, 4, 5], &[]); 3]));
         assert!(!advises_recovery(&[&stopped; 2]));
         assert!(!advises_recovery(&[&stopped, &silent, &stopped, &stopped]));
+    }
+
+    #[test]
+    fn a_stopped_voter_is_named_as_such_unless_this_node_may_be_the_one_cut_off() {
+        let says_stopped = |heard, stopped| {
+            let evidence = Evidence { voters: nodes(&[1, 5]), ..round(heard, stopped) };
+            let why = reason(Vec::from_iter(nodes(&[5])), &evidence, false, false);
+            matches!(why, Some(Error::VotersNotRunning(_)))
+        };
+        assert!(says_stopped(&[1, 2, 3, 4], &[5]));
+        assert!(!says_stopped(&[1, 2, 3, 4], &[]) && !says_stopped(&[1, 2], &[3, 4, 5]));
     }
 
     #[test]
