@@ -268,15 +268,16 @@ krige <- function(fit, columns, options, cluster, progress) {
 
 most_listed <- function(sites) min(LISTED_SITES, LISTED_NUMBERS %/% max(1, length(sites)))
 
-# Only listed sites can be kriged in double-double. So a map that is refused as inaccurate is tried again in parts.
+# Only listed sites can be kriged in double-double. So a map that is refused in double is tried again in parts.
 run_kriging <- function(fit, data, sites, options, cluster, progress) {
   run <- function(sites) krige_at_once(fit, data, sites, options, cluster, progress)
   rows <- seq_along(sites[[1]])
   if (length(rows) <= most_listed(sites) || !is.null(options[["draws"]])) return(run(sites))
-  tryCatch(run(sites), cholla_inaccurate = function(...) {
+  in_parts <- function(...) {
     parts <- lapply(unname(split(rows, (rows - 1) %/% most_listed(sites))), function(part) run(lapply(sites, `[`, part)))
     structure(do.call(rbind, parts), error_bound = do.call(pmax, lapply(parts, attr, "error_bound")))
-  })
+  }
+  tryCatch(run(sites), cholla_inaccurate = in_parts, cholla_not_positive_definite = in_parts)
 }
 
 # One evaluation on the columns of `data`. It predicts at the `sites`, or without them leaves out each row in turn.

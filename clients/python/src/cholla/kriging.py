@@ -43,7 +43,7 @@ def krige(placement: Placement, request: dict[str, Any], sites: pd.DataFrame | N
     try:
         with placement.cluster.loan() as loan:
             return _krige(placement, request, sites, progress, loan)
-    except errors.Inaccurate:
+    except (errors.Inaccurate, errors.NotPositiveDefinite):
         if sites is None or len(sites) <= _most_listed(sites) or "draws" in request or "regions" in request:
             raise
     # Only listed sites can be kriged in double-double.

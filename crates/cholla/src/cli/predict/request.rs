@@ -69,14 +69,14 @@ impl Predictor {
     }
 
     /// A few new sites go in the request, and more are uploaded. Only listed sites can be kriged in double-double, so
-    /// a matrix that is refused as `inaccurate` is tried again with the sites in chunks.
+    /// a matrix that is refused in double is tried again with the sites in chunks.
     pub async fn at(&mut self, client: &mut Client, sites: &Columns) -> Result<Found, Error> {
         let most = likelihood::MAX_NEW_SITES.min(MOST_NUMBERS / sites.0.len());
         if sites.rows() > most {
             let predict_at = Some(upload(client, sites).await?);
             match self.run(client, NewEvaluation { predict_at, ..self.request.clone() }).await {
                 Err(error)
-                    if error.code == Code::Inaccurate
+                    if matches!(error.code, Code::Inaccurate | Code::NotPositiveDefinite)
                         && self.request.draws.is_none()
                         && self.request.regions.is_none() => {}
                 outcome => return outcome,
