@@ -22,3 +22,20 @@ It does not see a thread that spins, which the quota of `seconds` stops, or one 
 **Test.** `hangs/a_preparation_that_stands_still_holds_up_its_gang`, and the unit test of `watchdog.rs`.
 
 Cost: each piece of a run's slow work starts a thread.
+
+## A false alarm beside a silent member
+
+`hangs/a_paused_member_blames_memory_for_its_own_pause` failed once: the answer was right, but its attempt had been repeated as stuck. The logs were not kept, and 112 more runs did not show it.
+
+A debugger then caught the cause on a build whose makers of records start late. One of the executor's workers was making a record, and held its lock while it asked the paused member for another.
+A job that a third member had asked for the same record waited for that lock. A worker is no job, so after 25 s the job counted as hung. That the failed run met this very lock is inferred: its repeat began as soon as the quorum was back, so the member that was never paused must have raised the alarm.
+
+| Cure | Verdict |
+|---|---|
+| Waiters for a lock poll | They would count as running, and hide a holder that really hangs |
+| A worker counts as a job while it holds such a lock | Built. But a worker often waits for the very member that waits for the hung job, so it would hide that |
+| Count no time without a leader | Built. A node learns that only after the failure timeout, which may be longer than 25 s |
+| **Count no time while a member that is asked for a record is silent** | Chosen. A member that waits for a hung job still answers "not yet" |
+
+A worker that waits for a living member, which in turn waits for a silent one, can still raise the alarm. That costs an attempt.
+A fetch of a part that begins in an outage and fails just after it is now tried again too, since it ended in the same repeat.

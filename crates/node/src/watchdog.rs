@@ -20,6 +20,8 @@ const HUNG: u32 = 25;
 
 static JOBS: Mutex<Vec<Weak<Job>>> = Mutex::new(Vec::new());
 static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+/// How many questions for a record have gone unanswered.
+static SILENCES: AtomicU64 = AtomicU64::new(0);
 
 tokio::task_local! {
     /// The run that a task works for.
@@ -66,16 +68,19 @@ struct Standstill {
     ticks: u32,
 }
 
-/// By job.
 #[derive(Default)]
-struct Standstills(HashMap<u64, Standstill>);
+struct Standstills {
+    by_job: HashMap<u64, Standstill>,
+    /// [`SILENCES`], at the last tick.
+    silences: u64,
+}
 
 impl Standstills {
     /// Lets time pass, and returns whether one of the `run`'s jobs hangs.
     ///
     /// A job that hangs keeps its turn and its memory. So it counts for any run that `is_preparing` and has no job yet.
     fn tick(&mut self, (run, is_preparing): (RunId, bool), jobs: &[Arc<Job>]) -> bool {
-        let mut before = std::mem::take(&mut self.0);
+        let mut before = std::mem::take(&mut self.by_job);
         let is_own = |job: &Job| job.run == Some(run) && !job.stop.load(Relaxed);
         let waits = is_preparing && !jobs.iter().any(|job| is_own(job));
         for job in jobs.iter().filter(|job| is_own(job) || waits && job.still_hangs()) {
@@ -90,9 +95,16 @@ impl Standstills {
             if still.ticks >= HUNG {
                 *job.hung_at.lock() = Some(own);
             }
-            self.0.insert(job.id, still);
+            self.by_job.insert(job.id, still);
         }
-        self.0.values().any(|still| still.ticks >= HUNG)
+        self.by_job.values().any(|still| still.ticks >= HUNG)
+    }
+
+    /// Begins every count anew if there are more `silences` than before. See [`note_silence`].
+    fn excuse(&mut self, silences: u64) {
+        if std::mem::replace(&mut self.silences, silences) != silences {
+            self.by_job.clear();
+        }
     }
 }
 
@@ -101,10 +113,17 @@ pub async fn hang_of(run: RunId, is_preparing: &AtomicBool) {
     let mut standstills = Standstills::default();
     loop {
         tokio::time::sleep(TICK).await;
+        standstills.excuse(SILENCES.load(Relaxed));
         if standstills.tick((run, is_preparing.load(Relaxed)), &jobs()) {
             return;
         }
     }
+}
+
+/// Says that a member has not answered a question for a record. No job hangs while that goes on: the asker may be one of
+/// the executor's workers, and hold a lock that the job waits for. The leader ends such a silence, as soon as there is a leader.
+pub fn note_silence() {
+    SILENCES.fetch_add(1, Relaxed);
 }
 
 /// Whether a job that was found to hang has not moved since.
@@ -135,5 +154,17 @@ mod tests {
         assert_eq!([0, 1, 2].map(|busy| hangs_beside(busy, (1, true))), [false, false, true]);
         jobs[1].stop.store(true, Relaxed);
         assert!(!hangs_beside(2, (1, false)) && hangs_beside(2, (7, true)));
+    }
+
+    #[test]
+    fn a_job_hangs_only_once_no_member_is_silent() {
+        let (jobs, mut standstills) = ([Job::new(Some(1), Arc::default())], Standstills::default());
+        let last_silence = 3 * u64::from(HUNG);
+        let hung_at = (0..10 * last_silence).find(|&tick| {
+            // A question times out after three ticks.
+            standstills.excuse(tick.min(last_silence) / 3);
+            standstills.tick((1, false), &jobs)
+        });
+        assert_eq!(hung_at, Some(last_silence + u64::from(HUNG)));
     }
 }

@@ -25,6 +25,7 @@ use super::files::{File, Files};
 use super::rows::{Rows, wait_for};
 use super::typed::TypedForms;
 use crate::calls::{self, Question, Service};
+use crate::watchdog;
 
 /// The wait for an answer. A member that is making a record says so more often.
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -143,9 +144,13 @@ impl Gang for Members {
             parts.retain(|_, rows| !rows.is_damaged());
             parts.entry(part).or_insert_with(|| Rows::new(me, &file, self.files.clone()).into()).clone()
         };
-        while let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))) {
+        loop {
+            let was_led = self.asking.ledger.is_led();
+            let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))) else {
+                break;
+            };
             // An outage is waited out: the part's holders may be among the nodes that are away.
-            if self.asking.ledger.is_led() {
+            if was_led && self.asking.ledger.is_led() {
                 return Err(unreadable(error));
             }
             wait_for(&self.runtime, sleep(TICK));
@@ -237,10 +242,11 @@ impl Asking {
     /// The transport looks for a way round a cut link meanwhile.
     async fn keep_asking(&self, member: SocketAddr, excerpt: &Excerpt) -> Answer {
         loop {
-            match calls::ask(&self.endpoint, member, excerpt, TIMEOUT).await {
-                Some(answer) => return answer,
-                None => sleep(PAUSE).await,
+            if let Some(answer) = calls::ask(&self.endpoint, member, excerpt, TIMEOUT).await {
+                return answer;
             }
+            watchdog::note_silence();
+            sleep(PAUSE).await;
         }
     }
 
