@@ -233,8 +233,9 @@ impl Screening {
             };
             if let Some(places) = self.joint.stretch(sensor) {
                 let (sum, rough) = (evidence.sum(places), evidence.of_known[places]);
-                let price = (rough > 0.0).then_some((factor * limit).powi(2));
-                return Some(Whole { sensor, sum, rough, left, price, misfit: 1.0, shift: shifts[places] });
+                // It has its sensor's price. If it were cheaper, it would beat a whole sensor that explains the data better.
+                let price = (rough > 0.0).then_some(misfit * (factor * limit).powi(2));
+                return Some(Whole { sensor, sum, rough, left, price, misfit, shift: shifts[places] });
             }
             // The search may have covered a sensor with several stretches, or have given some of its rows their shift back.
             let (rows, known) = (&shifted[own.clone()], shifts.get(own).copied());
