@@ -27,7 +27,7 @@ The details each answer a way in which a simpler rule would fail. Most were reas
   With 1e-7 the ordinary search has the bits that it had. The other still takes 741: its simplex collapses along all but the flat axis, and the noise used to end it early.
 - **A variance counts as at least 1% of all variances.** Otherwise a step of 1e-8 from a nugget of 0 or 1e-6 would not be near. The cost is that a scan of very small nuggets finds a gradient that it cannot use.
 - **The neighbours are saved with the request,** and the point waits for them as a batch's points wait for an anchor. So a batch has the bits of a loop, also after a loss. They are no part of the question, so a repeated idempotency key ignores them.
-- **A gradient that nobody asked for never costs an answer.** If the evaluation is then refused, or would not fit, it starts again without.
+- **A gradient that nobody asked for never costs an answer.** If the evaluation is then refused, or would not fit, it starts again [by differences](#where-no-gradient-can-be-had), and at last without.
 - **Gradients are moved too,** since TNC takes their differences over 1e-8.
 
 A [review](../runs/review-of-own-optimizers.md) changed how neighbours are read, scans, Python's workers and the least range.
@@ -47,6 +47,21 @@ These are single runs with default settings and default differences, from (0.5, 
 | R's `nlm`; `nlminb` | 2,000 | peak, 111; peak, 131 | |
 | R's `nlminb` | 30,000 | peak, 172, converged; it used to report false convergence | |
 | R's BFGS | 30,000 | peak, 292; it used to end in an error | |
+
+### Where no gradient can be had
+
+A node can hold a log-likelihood and not its gradient, and the answers then stayed noisy.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse such a short step | A simplex that has collapsed would end in an error |
+| A gradient by the stepped parameter alone | It still needs more memory than the point |
+| A secant along each step | Each difference would cost three evaluations, and the points round a base could share nothing |
+| **A whole gradient by differences over 1e-3** | It has the same cost, nine attempts for four parameters, and the points share it as they share a true one |
+
+The point's own evaluation makes those attempts, so the fit shows no further points (`likelihood/src/policy/differences.rs`). Nothing new is trusted, since the move is still added to the bound.
+The one danger is to save the answer at another point. The node therefore compares the last attempt's parameters with the request's.
+At 2,550 sites on a node of 256 MiB, a slope over 1e-8 is now within 1e-6 of that over 1e-4. The information is diagonal, so mixed second differences over such short steps are near zero.
 
 ## The bounds
 

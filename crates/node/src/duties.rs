@@ -22,6 +22,7 @@ use transport::spawn_vital;
 use super::blocking::StopWhenDropped;
 use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
+use super::neighbours::Afresh;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
 use super::{Node, blocking, driver, maps, neighbours, pricing, records, watchdog};
@@ -138,7 +139,7 @@ fn or_refuse<F: Future<Output = ()>>(
 }
 
 /// Replaces an attempt, such as one that another build stored, by this build's first attempt at the same request.
-async fn start_afresh(node: &Node, run: &Run) {
+async fn start_afresh(node: &Node, run: &Run, afresh: Afresh) {
     let reader = &Caller { owner: run.analyst.clone(), role: Role::Operator };
     let price = move |run: Run| async move {
         let sites =
@@ -152,6 +153,8 @@ async fn start_afresh(node: &Node, run: &Run) {
         let most_seconds = std::future::ready(Ok(run.most_seconds));
         let ledger::Submission { attempt, demand, .. } =
             pricing::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
+        let attempt = records::attempt(&attempt).expect("this build has just stored it");
+        let attempt = records::enclose(afresh.attempt(attempt));
         let members = node.ledger.status(reader).await?.members;
         let memories = Vec::from_iter(members.iter().map(|member| member.profile.memory));
         Ok(ledger::Verdict::Again { attempt, demand: with_the_benefit_of_the_doubt(demand, &memories) })
@@ -185,7 +188,7 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
     let start = async {
         let Some(attempt) = records::attempt(&run.attempt) else {
-            Box::pin(start_afresh(&node, &run)).await;
+            Box::pin(start_afresh(&node, &run, Afresh::AsAsked)).await;
             return None;
         };
         let (node, attempt, stopwatch, guard) = (&node, &attempt, &stopwatch, &guard);
@@ -351,10 +354,10 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         let Some(memories) = persevere(&node, run, memories).await else { return };
         verdict = verdict.settle(admitted, &pricing::Capacity::after(&assigned, node.machine, &memories));
     }
-    let look = |run| neighbours::is_failed_by_gradient((&node.ledger, node.machine), run, &verdict);
-    let Some(is_failed_by_gradient) = Box::pin(persevere(&node, run, look)).await else { return };
-    if is_failed_by_gradient {
-        return Box::pin(start_afresh(&node, &assigned)).await;
+    let look = |run| neighbours::after_failed_gradient((&node.ledger, node.machine), run, &verdict);
+    let Some(afresh) = Box::pin(persevere(&node, run, look)).await else { return };
+    if let Some(afresh) = afresh {
+        return Box::pin(start_afresh(&node, &assigned, afresh)).await;
     }
     if let Verdict::Again(next) = &verdict
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
@@ -388,7 +391,7 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
         }
         Verdict::Again(attempt) => pricing::again(attempt, assigned.dataset.n, node.machine),
         // It is unsettled only if the admitted attempt can no longer be read.
-        Verdict::Short(..) => return Box::pin(start_afresh(&node, &assigned)).await,
+        Verdict::Short(..) => return Box::pin(start_afresh(&node, &assigned, Afresh::AsAsked)).await,
         Verdict::Refused(why) => {
             ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
         }

@@ -2,7 +2,7 @@
 
 use api::{NewEvaluation, Precision};
 use covariance::{Model, Role};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use ledger::EvaluationState;
 
 use crate::records::{Asked, Neighbours, Saved};
@@ -140,16 +140,19 @@ impl Point {
 
 /// The length of the step between two models, with each parameter's change relative to its size.
 pub fn distance(from: &Model, to: &Model) -> f64 {
-    let is_variance = |place: &usize| matches!(to.role(*place), Role::Variance | Role::Nugget | Role::Effect);
-    let places = 0..to.values().len();
-    let total: f64 = places.clone().filter(is_variance).map(|place| to.values()[place]).sum();
-    let change = |place: usize| {
-        let value = to.values()[place];
-        let size =
-            if is_variance(&place) { value + LEAST_SHARE * total } else { to.unit(place).max(value.abs()) };
-        (value - from.values()[place]) / size
-    };
-    places.map(change).map(|it| it * it).sum::<f64>().sqrt()
+    let changes = izip!(from.values(), to.values(), sizes(to)).map(|(from, to, size)| (to - from) / size);
+    changes.map(|it| it * it).sum::<f64>().sqrt()
+}
+
+/// What a change in each parameter is measured against.
+pub fn sizes(model: &Model) -> impl Iterator<Item = f64> {
+    let is_variance =
+        |place: usize| matches!(model.role(place), Role::Variance | Role::Nugget | Role::Effect);
+    let values = model.values().iter().enumerate();
+    let total: f64 = values.clone().filter(|it| is_variance(it.0)).map(|it| it.1).sum();
+    values.map(move |(place, value)| {
+        if is_variance(place) { value + LEAST_SHARE * total } else { model.unit(place).max(value.abs()) }
+    })
 }
 
 #[cfg(test)]

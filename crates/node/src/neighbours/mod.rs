@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ledger::{Caller, Demand, EvaluationState, Ledger, Role, Run, Submission};
-use likelihood::{Machine, Verdict};
+use likelihood::{Attempt, Machine, Verdict};
 
 use self::choice::Point;
 pub use self::recent::RecentPoints;
@@ -23,6 +23,24 @@ use self::smoothing::Answered;
 use super::build::BUILD_MARK;
 use super::pricing;
 use super::records::{self, Asked, Neighbours, Saved};
+
+/// The step of a gradient by differences, as a share of each parameter's size. The error of a parabola is about its square.
+const STEP: f64 = 1e-3;
+
+/// How a run starts again once a gradient that nobody asked for has failed it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Afresh {
+    ByDifferences,
+    AsAsked,
+}
+
+impl Afresh {
+    /// From the `first` attempt at the request.
+    pub fn attempt(self, first: Attempt) -> Attempt {
+        let steps = Vec::from_iter(choice::sizes(&first.request().model).map(|size| STEP * size));
+        if self == Self::ByDifferences { first.with_differences(&steps) } else { first }
+    }
+}
 
 /// The same `submission` to a `fit`, but tied to its neighbours if it has any. It then waits for their answers, and finds the
 /// gradient if none of them does.
@@ -44,11 +62,13 @@ pub async fn tied(
     let mut tied = submission.clone();
     if neighbours.gradient.is_none() && !point.asks_for_gradient() {
         let attempt = records::attempt(&submission.attempt).expect("this build has just stored it");
-        let (attempt, demand) = pricing::price(attempt.with_unasked_gradient(), fit.n, machine);
+        let (priced, demand) = pricing::price(attempt.clone().with_unasked_gradient(), fit.n, machine);
         if is_refused(ledger, fit.id, demand, ledger.most_seconds(caller).await?).await? {
-            return Ok(submission);
+            tied.attempt = records::enclose(Afresh::ByDifferences.attempt(attempt));
+        } else {
+            (tied.attempt, tied.demand) =
+                (priced, Demand { is_raised: submission.demand.is_raised, ..demand });
         }
-        (tied.attempt, tied.demand) = (attempt, Demand { is_raised: submission.demand.is_raised, ..demand });
     }
     tied.demand.awaits = tied.demand.awaits.max(Some(neighbours.base)).max(neighbours.gradient);
     tied.request = records::encode(&asked.with_neighbours(Some(neighbours)));
@@ -74,26 +94,35 @@ async fn choose(
     Ok(point.neighbours(&earlier))
 }
 
-/// Whether this `verdict` would cost a `run` its answer, perhaps only because of a gradient that nobody asked for. The run
-/// should then start again without.
-pub async fn is_failed_by_gradient(
+/// How a `run` should start again, if this `verdict` would cost it its answer, perhaps only because of a gradient that nobody
+/// asked for.
+pub async fn after_failed_gradient(
     (ledger, machine): (&Ledger, Machine),
     run: Run,
     verdict: &Verdict,
-) -> Result<bool, api::Error> {
-    let is_unasked = records::decode::<Asked>(&run.request)
-        .is_ok_and(|it| it.neighbours.is_some() && Point::new(&it).is_some_and(|it| !it.asks_for_gradient()));
-    if !is_unasked || records::attempt(&run.attempt).is_none_or(|it| it.request().gradient.is_empty()) {
-        return Ok(false);
-    }
-    Ok(match verdict {
-        Verdict::Answer(_) => false,
+) -> Result<Option<Afresh>, api::Error> {
+    let asked = records::decode::<Asked>(&run.request).ok().filter(|it| it.neighbours.is_some());
+    let point = asked.and_then(|it| Point::new(&it)).filter(|it| !it.asks_for_gradient());
+    let Some((point, attempt)) = point.and_then(|point| Some((point, records::attempt(&run.attempt)?)))
+    else {
+        return Ok(None);
+    };
+    let is_elsewhere = attempt.request().model.values() != point.model.values();
+    let afresh = match attempt.request().gradient.is_empty() {
+        false => Afresh::ByDifferences,
+        true if attempt.takes_differences() || is_elsewhere => Afresh::AsAsked,
+        true => return Ok(None),
+    };
+    let has_failed = match verdict {
+        // Whatever became of its row of attempts, no answer is saved for another point.
+        Verdict::Answer(_) => is_elsewhere,
         Verdict::Refused(_) | Verdict::Short(..) => true,
         Verdict::Again(next) => {
             let demand = pricing::demand_of(next, run.dataset.n, machine);
             is_refused(ledger, run.fit, demand, run.most_seconds).await?
         }
-    })
+    };
+    Ok(has_failed.then_some(afresh))
 }
 
 async fn is_refused(
