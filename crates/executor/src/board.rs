@@ -129,7 +129,7 @@ impl<P: Program> Board<P> {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         run.catch_up(&entry.duty);
         for early in self.early.iter().filter(|early| early.run == id) {
-            run.take_in(early.from, Message::Notes(vec![early.note.clone()]));
+            run.take_in(early.from, Message::of_note(early.note.clone()));
         }
         self.early.retain(|early| early.run != id);
         entry.stage = Stage::Running(run);
@@ -143,8 +143,9 @@ impl<P: Program> Board<P> {
     pub fn deliver(&mut self, id: u64, from: u64, message: Message<P>) {
         if let Some(run) = self.run(id) {
             run.take_in(from, message);
-        } else if let Message::Notes(notes) | Message::Repeats(notes) = message {
-            self.early.extend(notes.into_iter().map(|note| Early { tick: self.ticks, run: id, from, note }));
+        } else {
+            let early = |note| Early { tick: self.ticks, run: id, from, note };
+            self.early.extend(message.notes.into_iter().map(early));
             self.early.drain(..self.early.len().saturating_sub(MOST_EARLY_NOTES));
         }
     }

@@ -10,7 +10,7 @@ use transport::Peer;
 use crate::duty::Duty;
 use crate::program::{Data, Observation, Program, Tile};
 use crate::traffic::{Backlogs, Link, Load};
-use crate::wire::{self, Batch, Message};
+use crate::wire::{self, Batch, Label, Message};
 
 /// An engine that has got nowhere for this long asks again.
 pub(crate) const TICK: Duration = Duration::from_millis(250);
@@ -19,6 +19,8 @@ pub(crate) const TICK: Duration = Duration::from_millis(250);
 const STINT_LENGTH: usize = 64;
 /// Enough to keep every link busy. Tighter limits were slower.
 const PULL_BYTES: u64 = 64 << 20;
+/// A few times the usual copy of the multiscale method. A node there has some hundreds of standing orders.
+const ORDER_BYTES: u64 = 256 << 10;
 const FAN_OUT: usize = 4;
 /// Few bytes can arrive in this time, and measuring the memory more often would be dear.
 const MEMORY_LOOK: Duration = Duration::from_millis(2);
@@ -49,6 +51,8 @@ pub(crate) struct Run<P: Program> {
     /// What the last tick asks again.
     repeats: Vec<(usize, wire::Note<P>)>,
     memory_seen: Instant,
+    /// The most bytes of copies that it has had at once.
+    most_received: u64,
 }
 
 struct CellarOf<P>(Arc<P>);
@@ -69,6 +73,7 @@ impl<P: Program> Run<P> {
         let limits = Limits {
             receive_bytes: 0,
             pull_bytes: PULL_BYTES,
+            order_bytes: ORDER_BYTES,
             open_tiles: program.open_tiles(workers),
             stint_length: STINT_LENGTH,
             fan_out: FAN_OUT,
@@ -88,6 +93,7 @@ impl<P: Program> Run<P> {
             clear_ticks: 0,
             repeats: Vec::new(),
             memory_seen: Instant::now(),
+            most_received: 0,
         }
     }
 
@@ -126,32 +132,32 @@ impl<P: Program> Run<P> {
     pub fn take_in(&mut self, from: u64, message: Message<P>) {
         let Some(&from) = self.places.get(&from) else { return };
         self.mind_memory();
-        match message {
-            // What it misses may be on its way. If not, it will ask yet again.
-            Message::Repeats(_) if self.links[from].carries(Load::Bulk) => {}
-            Message::Notes(notes) | Message::Repeats(notes) => {
-                notes.into_iter().for_each(|note| self.engine.hear(from, note))
+        // What it misses may be on its way. If not, it will ask yet again.
+        if message.is_repeat && self.links[from].carries(Load::Bulk) {
+            return;
+        }
+        message.notes.into_iter().for_each(|note| self.engine.hear(from, note));
+        for (label, data) in message.copies {
+            match label {
+                Label::Copy(tile, form) => self.engine.receive(from, (tile, form), data),
+                Label::Offer(tile, summary) => self.engine.accept(from, tile, summary, data),
             }
-            Message::Copy(read, data) => self.engine.receive(from, read, data),
-            Message::Offer(tile, summary, data) => self.engine.accept(from, tile, summary, data),
         }
     }
 
     pub fn take_outgoing(&mut self, id: u64) -> Option<Batch<P>> {
         let actions: Vec<_> = self.engine.actions().collect();
+        if self.engine.received_bytes() > self.most_received {
+            self.most_received = self.engine.received_bytes();
+            self.program.observe(Observation::Holds(self.most_received));
+        }
         if actions.is_empty() && self.repeats.is_empty() {
             return None;
         }
-        // Room is only ever taken together with a pull, so this sees every peak.
-        self.program.observe(Observation::Holds(self.engine.received_bytes()));
         let (gang, links, program) = (self.gang.clone(), self.links.clone(), self.program.clone());
         // Tiles are on their way from now on, though they have yet to be encoded.
-        let reader = |action: &Action<P::Kernel>| match action {
-            Action::Send(order, _) => Some(order.reader),
-            &Action::Offer(to, ..) => Some(to),
-            Action::Tell(..) => None,
-        };
-        let _receipts = actions.iter().filter_map(reader).map(|to| links[to].receipt(Load::Bulk)).collect();
+        let copies = actions.iter().filter(|action| !matches!(action, Action::Tell(..)));
+        let _receipts = copies.map(|action| links[action.addressee()].receipt(Load::Bulk)).collect();
         Some(Batch {
             run: id,
             gang,

@@ -5,52 +5,103 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use postcard::ser_flavors::Size;
-use ptg::{Action, Form, Read};
+use ptg::{Action, Form};
 use serde::{Deserialize, Serialize};
 use transport::{Endpoint, Parcel, Peer, Receipt};
 
-use crate::program::{Data, Format, GraphOf, Malformed, Observation, Program, Summary, Tile};
+use crate::program::{Data, Format, Malformed, Observation, Program, Summary, Tile};
 use crate::traffic::{Link, Load};
 
 pub(crate) type Note<P> = ptg::Note<Tile<P>, Summary<P>, Format<P>>;
 
 /// Notes share a parcel up to this many bytes. One summary may take megabytes.
 const NOTE_BYTES_A_PARCEL: usize = 64 << 10;
+/// So do copies, up to this many. Nothing overtakes a parcel that has begun to leave.
+const COPY_BYTES_A_PARCEL: usize = 512 << 10;
+
+/// What some bytes of a parcel's body are.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) enum Label<P: Program> {
+    Copy(Tile<P>, Form<Format<P>>),
+    /// The whole tile.
+    Offer(Tile<P>, Summary<P>),
+}
 
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-enum Head<P: Program> {
-    Notes(Vec<Note<P>>),
-    /// The numbers are the parcel's body.
-    Copy(Tile<P>, Form<Format<P>>),
-    /// The whole tile is the parcel's body.
-    Offer(Tile<P>, Summary<P>),
-    /// Notes that ask again.
-    Repeats(Vec<Note<P>>),
+struct Head<P: Program> {
+    /// Whether the notes ask again.
+    is_repeat: bool,
+    notes: Vec<Note<P>>,
+    /// The parts of the body, with their lengths.
+    labels: Vec<(Label<P>, usize)>,
 }
 
-pub(crate) enum Message<P: Program> {
-    Notes(Vec<Note<P>>),
-    Copy(Read<GraphOf<P>>, Data<P>),
-    Offer(Tile<P>, Summary<P>, Data<P>),
-    Repeats(Vec<Note<P>>),
+/// What a parcel says. Its notes are heard first.
+pub(crate) struct Message<P: Program> {
+    pub is_repeat: bool,
+    pub notes: Vec<Note<P>>,
+    pub copies: Vec<(Label<P>, Data<P>)>,
+}
+
+impl<P: Program> Message<P> {
+    pub fn of_note(note: Note<P>) -> Self {
+        Self { is_repeat: false, notes: vec![note], copies: Vec::new() }
+    }
 }
 
 /// A parcel's run, and what it says.
 pub(crate) fn decode<P: Program>(
     head: &[u8],
-    body: &[u8],
+    mut body: &[u8],
 ) -> postcard::Result<(u64, Result<Message<P>, Malformed>)> {
     let (run, head) = postcard::take_from_bytes(head)?;
+    let copy = |(label, length): (Label<P>, usize)| -> Result<_, Malformed> {
+        let form = if let Label::Copy(_, form) = &label { form.clone() } else { Form::Whole };
+        Ok((label, P::decode(form, body.split_off(..length).ok_or("a parcel's body is too short")?)?))
+    };
     let message = || {
-        Ok(match postcard::from_bytes::<Head<P>>(head)? {
-            Head::Notes(notes) => Message::Notes(notes),
-            Head::Repeats(notes) => Message::Repeats(notes),
-            Head::Offer(tile, summary) => Message::Offer(tile, summary, P::decode(Form::Whole, body)?),
-            Head::Copy(tile, form) => Message::Copy((tile, form.clone()), P::decode(form, body)?),
-        })
+        let Head { is_repeat, notes, labels } = postcard::from_bytes(head)?;
+        Ok(Message { is_repeat, notes, copies: labels.into_iter().map(copy).collect::<Result<_, _>>()? })
     };
     Ok((run, message()))
+}
+
+/// A parcel that is being filled.
+struct Draft<P: Program> {
+    priority: u64,
+    head: Head<P>,
+    parts: Vec<Bytes>,
+    /// Of the parts.
+    bytes: usize,
+}
+
+impl<P: Program> Draft<P> {
+    fn new(priority: u64, is_repeat: bool, notes: Vec<Note<P>>) -> Self {
+        Self { priority, head: Head { is_repeat, notes, labels: Vec::new() }, parts: Vec::new(), bytes: 0 }
+    }
+
+    /// Copies of one priority share a parcel. Notes share one only with the copies that they announce, as any others
+    /// would delay them.
+    fn takes(&self, priority: u64, bytes: usize) -> bool {
+        let announces = || self.head.notes.iter().any(|note| matches!(note, ptg::Note::Shipped(..)));
+        self.bytes + bytes <= COPY_BYTES_A_PARCEL && (self.priority == priority || announces())
+    }
+}
+
+/// What goes to one peer.
+struct Mail<P: Program> {
+    notes: Vec<Note<P>>,
+    repeats: Vec<Note<P>>,
+    /// With their priorities.
+    copies: Vec<(u64, Label<P>, Data<P>)>,
+}
+
+impl<P: Program> Default for Mail<P> {
+    fn default() -> Self {
+        Self { notes: Vec::new(), repeats: Vec::new(), copies: Vec::new() }
+    }
 }
 
 /// What one engine wants sent.
@@ -66,60 +117,74 @@ pub(crate) struct Batch<P: Program> {
 
 impl<P: Program> Batch<P> {
     /// Notes go first, then copies on a critical path. The rest go in the order that they were pulled, which
-    /// is by priority within a run, and is fair between runs.
+    /// is by priority within a run, and is fair between runs. All that is for one peer is posted at once.
     ///
     /// Fails if a tile cannot be had in the form that was asked for.
-    pub fn post(self, endpoint: &Endpoint) -> Result<(), String> {
-        let parcel = |to: usize, priority, load, head: Head<P>, body| {
-            let head = Bytes::from(postcard::to_stdvec(&(self.run, head)).expect("a head is plain data"));
-            self.program.observe(Observation::SentNotes(head.len()));
-            let load = if matches!(load, Load::Notes) && head.len() > NOTE_BYTES_A_PARCEL {
-                Load::Bulk
-            } else {
-                load
-            };
-            let receipt = Some(self.links[to].receipt(load));
-            Parcel { priority, head, body, receipt }
-        };
-        let encode = |tile, form, data| {
-            let bytes = self.program.encode(tile, form, &data);
-            bytes.ok_or_else(|| format!("{tile} cannot be sent in the form that was asked for"))
-        };
-        let (mut notes, mut copies) = (Vec::new(), BTreeMap::<usize, Vec<_>>::new());
-        for action in self.actions {
-            let (to, copy) = match action {
-                Action::Tell(to, note) => {
-                    notes.push((to, note));
-                    continue;
-                }
-                Action::Offer(to, tile, summary, data) => {
-                    (to, (1, Head::Offer(tile, summary), (tile, Form::Whole), data))
+    pub fn post(mut self, endpoint: &Endpoint) -> Result<(), String> {
+        let mut peers = BTreeMap::<usize, Mail<P>>::new();
+        for action in std::mem::take(&mut self.actions) {
+            let mail = peers.entry(action.addressee()).or_default();
+            match action {
+                Action::Tell(_, note) => mail.notes.push(note),
+                Action::Offer(_, tile, summary, data) => {
+                    mail.copies.push((1, Label::Offer(tile, summary), data))
                 }
                 Action::Send(order, data) => {
                     let priority = if order.priority < ptg::ROUTINE { 1 } else { 2 };
-                    (order.reader, (priority, Head::Copy(order.tile, order.form.clone()), order.read(), data))
+                    mail.copies.push((priority, Label::Copy(order.tile, order.form), data));
                 }
-            };
-            copies.entry(to).or_default().push(copy);
+            }
         }
-        let post = |to, load, head| endpoint.post(&self.gang[to], parcel(to, 0, load, head, Bytes::new()));
-        by_peer(notes).for_each(|(to, some)| post(to, Load::Notes, Head::Notes(some)));
-        by_peer(self.repeats).for_each(|(to, some)| post(to, Load::Repeats, Head::Repeats(some)));
-        for (to, copies) in copies {
-            let parcels = copies.into_iter().map(|(priority, head, (tile, form), data)| {
-                Ok(parcel(to, priority, Load::Bulk, head, encode(tile, form, data)?))
-            });
-            endpoint.post_together(&self.gang[to], parcels.collect::<Result<_, String>>()?);
+        for (to, note) in std::mem::take(&mut self.repeats) {
+            peers.entry(to).or_default().repeats.push(note);
+        }
+        // Encoding takes time, which no other peer's notes should wait for.
+        let (quick, slow): (Vec<_>, Vec<_>) = peers.into_iter().partition(|(_, mail)| mail.copies.is_empty());
+        for (to, mail) in quick.into_iter().chain(slow) {
+            let parcels = self.drafts(mail)?.into_iter().map(|draft| self.seal(to, draft));
+            endpoint.post_together(&self.gang[to], parcels.collect());
         }
         Ok(())
     }
-}
 
-/// The heads of parcels for these notes, each with its addressee.
-fn by_peer<N: Serialize>(notes: Vec<(usize, N)>) -> impl Iterator<Item = (usize, Vec<N>)> {
-    let mut peers = BTreeMap::<usize, Vec<N>>::new();
-    notes.into_iter().for_each(|(to, note)| peers.entry(to).or_default().push(note));
-    peers.into_iter().flat_map(|(to, notes)| in_parcels(notes).into_iter().map(move |some| (to, some)))
+    fn drafts(&self, Mail { notes, repeats, mut copies }: Mail<P>) -> Result<Vec<Draft<P>>, String> {
+        let of_notes =
+            |notes, is_repeat| in_parcels(notes).into_iter().map(move |it| Draft::new(0, is_repeat, it));
+        let mut drafts = Vec::from_iter(of_notes(notes, false));
+        copies.sort_by_key(|&(priority, ..)| priority);
+        for (priority, label, data) in copies {
+            let (tile, form) = match &label {
+                Label::Copy(tile, form) => (*tile, form.clone()),
+                Label::Offer(tile, _) => (*tile, Form::Whole),
+            };
+            let Some(part) = self.program.encode(tile, form, &data) else {
+                return Err(format!("{tile} cannot be sent in the form that was asked for"));
+            };
+            if !drafts.last().is_some_and(|last| last.takes(priority, part.len())) {
+                drafts.push(Draft::new(priority, false, Vec::new()));
+            }
+            let draft = drafts.last_mut().expect("there is one now");
+            draft.head.labels.push((label, part.len()));
+            draft.bytes += part.len();
+            draft.parts.push(part);
+        }
+        drafts.extend(of_notes(repeats, true));
+        Ok(drafts)
+    }
+
+    fn seal(&self, to: usize, Draft { priority, head, mut parts, .. }: Draft<P>) -> Parcel {
+        let is_repeat = head.is_repeat;
+        let head = Bytes::from(postcard::to_stdvec(&(self.run, head)).expect("a head is plain data"));
+        self.program.observe(Observation::SentNotes(head.len()));
+        let load = match parts.is_empty() && head.len() <= NOTE_BYTES_A_PARCEL {
+            _ if is_repeat => Load::Repeats,
+            true => Load::Notes,
+            false => Load::Bulk,
+        };
+        // A large tile goes alone, and is not copied.
+        let body = if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() };
+        Parcel { priority, head, body, receipt: Some(self.links[to].receipt(load)) }
+    }
 }
 
 /// Cuts notes into the heads of parcels, in order. One that is longer than a parcel's share goes alone.
@@ -143,7 +208,7 @@ fn in_parcels<N: Serialize>(notes: Vec<N>) -> Vec<Vec<N>> {
 mod tests {
     use std::time::Duration;
 
-    use ptg::{Graph, Home, Inputs, Kernel, Outcome, Plan, Stint};
+    use ptg::{Graph, Home, Inputs, Kernel, Outcome, Plan, Read, Stint};
     use transport::Secret;
 
     use super::*;
@@ -217,7 +282,7 @@ mod tests {
         let mut heard = Vec::new();
         while heard.len() < 300 {
             match tokio::time::timeout(Duration::from_secs(60), inbox.recv()).await {
-                Ok(Some(Message::Notes(notes))) => heard.extend(notes),
+                Ok(Some(message)) => heard.extend(message.notes),
                 _ => panic!("only {} notes came", heard.len()),
             }
         }

@@ -18,8 +18,10 @@ use super::tile::{Class, Tile};
 
 /// The finished tiles that one step waits for.
 pub type Inputs = ArrayVec<Tile, 2>;
+/// A tile in one form.
+pub type Read = (Tile, Form<Precision>);
 /// The copies that one step reads.
-pub type Reads = ArrayVec<(Tile, Form<Precision>), MAX_READS>;
+pub type Reads = ArrayVec<Read, MAX_READS>;
 
 /// A family of tiles with `N` indices, and the chain of tasks that writes each.
 ///
@@ -64,6 +66,16 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
 
     /// The kernel: applies consecutive steps. The last step of a chain must finish the tile.
     fn run(&self, node: &Node, at: [usize; N], state: &mut Self::State, steps: &[Step<Self::Task>]) -> Ran;
+
+    /// Copies that later steps [will read](ptg::Graph::standing_orders), as far as that is known once so many are `planned`.
+    fn standing_orders(&self, _at: [usize; N], _planned: usize, _inputs: &[&Summary]) -> Vec<Read> {
+        Vec::new()
+    }
+
+    /// What a standing order for a tile of this class [comes to](ptg::Graph::fill).
+    fn fill(&self, _at: [usize; N], order: Form<Precision>, _: &Summary) -> Option<Form<Precision>> {
+        Some(order)
+    }
 
     /// Whether a step's first input is [pulled ahead](ptg::Graph::reads_ahead) of its second.
     fn reads_ahead(&self, _at: [usize; N], _step: usize, _first: &Summary) -> bool {
@@ -144,6 +156,13 @@ pub enum Plan<T> {
     Branch(T, Reads),
     /// Finish the tile with this summary and no data. The rest of the chain is dropped.
     Conclude(Summary),
+}
+
+impl<T> Plan<T> {
+    /// The copies that it names.
+    pub fn named_reads(self) -> Reads {
+        if let Self::RunOn(_, reads) | Self::Branch(_, reads) = self { reads } else { Reads::new() }
+    }
 }
 
 /// One task with its operands.

@@ -6,10 +6,10 @@ use std::sync::atomic::AtomicBool;
 
 use geometry::stored::Unreadable;
 use itertools::Itertools;
-use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Read, Stint};
+use ptg::{Form, Graph, Home, Kernel, Outcome, ROUTINE, Stint};
 use tile::Precision;
 
-use super::class::{Finished, Inputs, Node, Plan, Reads, Step, TaskClass, whole};
+use super::class::{Finished, Inputs, Node, Plan, Read, Reads, Step, TaskClass, whole};
 use super::held::Held;
 use super::memory::Allowance;
 use super::order::Stage;
@@ -238,6 +238,14 @@ impl Graph for LikelihoodGraph {
         self.class(tile).listed(tile, inputs)
     }
 
+    fn standing_orders(&self, tile: Tile, planned: u32, inputs: &[&Summary]) -> Vec<Read> {
+        self.class(tile).standing_orders(tile, planned as usize, inputs)
+    }
+
+    fn fill(&self, tile: Tile, order: Form<Precision>, summary: &Summary) -> Option<Form<Precision>> {
+        self.class(tile).fill(tile, order, summary)
+    }
+
     fn plan(&self, tile: Tile, step: u32, inputs: &[&Summary]) -> ptg::Plan<Self> {
         if let (0, [Summary::Sums(total)]) = (step, inputs)
             && (tile.is_second() || self.reads_total[tile.class as usize] || tile.class == Class::Remeasured)
@@ -247,7 +255,7 @@ impl Graph for LikelihoodGraph {
         self.class(tile).plan(tile, step as usize, inputs)
     }
 
-    fn room(&self, (tile, form): &Read<Self>, summary: &Summary) -> u64 {
+    fn room(&self, (tile, form): &Read, summary: &Summary) -> u64 {
         self.class(*tile).bytes(*tile, form.clone(), summary)
     }
 }
@@ -341,6 +349,8 @@ pub(super) trait AnyClass: Send + Sync {
     fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool;
     fn gate(&self, tile: Tile) -> usize;
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>>;
+    fn standing_orders(&self, tile: Tile, planned: usize, inputs: &[&Summary]) -> Vec<Read>;
+    fn fill(&self, tile: Tile, order: Form<Precision>, summary: &Summary) -> Option<Form<Precision>>;
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph>;
     fn bytes(&self, tile: Tile, form: Form<Precision>, summary: &Summary) -> u64;
     fn run(&self, node: &Node, stint: Stint<Kernels>) -> Outcome<Kernels>;
@@ -413,6 +423,14 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
         self.0.listed(tile.indices(), inputs)
+    }
+
+    fn standing_orders(&self, tile: Tile, planned: usize, inputs: &[&Summary]) -> Vec<Read> {
+        self.0.standing_orders(tile.indices(), planned, inputs)
+    }
+
+    fn fill(&self, tile: Tile, order: Form<Precision>, summary: &Summary) -> Option<Form<Precision>> {
+        self.0.fill(tile.indices(), order, summary)
     }
 
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {

@@ -10,7 +10,7 @@ use check::Parts;
 use ptg::{Form, Home, Stint};
 use tile::Precision;
 
-use super::class::{Inputs, Node, inputs};
+use super::class::{Inputs, Node, Read, inputs};
 use super::classes::{AnyClass, Kernels, LikelihoodGraph, Task};
 use super::order::Stage;
 use super::summary::Summary;
@@ -111,6 +111,20 @@ impl AnyClass for Second {
 
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>> {
         Some(self.class.listed(tile, inputs)?.into_iter().map(|step| 1 + step).collect())
+    }
+
+    /// None are placed until the total has asked for the pass.
+    fn standing_orders(&self, tile: Tile, planned: usize, inputs: &[&Summary]) -> Vec<Read> {
+        let orders = match planned {
+            0 => Vec::new(),
+            1 => self.class.standing_orders(tile, 0, &[]),
+            _ => self.class.standing_orders(tile, planned - 1, inputs),
+        };
+        orders.into_iter().map(|(input, form)| (self.named(input), form)).collect()
+    }
+
+    fn fill(&self, tile: Tile, order: Form<Precision>, summary: &Summary) -> Option<Form<Precision>> {
+        self.class.fill(tile, order, summary)
     }
 
     fn plan(&self, tile: Tile, step: usize, inputs: &[&Summary]) -> ptg::Plan<LikelihoodGraph> {

@@ -159,6 +159,7 @@ fn simulate(tiles: usize, nodes: usize, budget: u64, design: Design) -> (Measure
     let built = Limits {
         receive_bytes: budget,
         pull_bytes: 128 << 20,
+        order_bytes: 0,
         open_tiles: evaluation.open_tiles(1),
         stint_length: 4,
         fan_out: 4,

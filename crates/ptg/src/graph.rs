@@ -103,8 +103,8 @@ pub trait Graph: Sized + 'static {
     /// Orders a task, its claim to room and its transfers among others that are ready. Smaller goes first.
     fn priority(&self, tile: Self::Tile, step: u32) -> u64;
 
-    /// The news that a tile is finished waits while its owner has ready tasks whose priority is below this. The news of many
-    /// tiles then goes in one message, and so do the pulls that follow. That pays if its readers need them all anyway.
+    /// The news that a tile is finished waits while its owner has tasks whose priority is below this, ready or running. The
+    /// news of many tiles then goes in one message, and so do their copies. That pays if its readers need them all anyway.
     fn news_waits_until(&self, _tile: Self::Tile) -> u64 {
         0
     }
@@ -140,6 +140,31 @@ pub trait Graph: Sized + 'static {
         None
     }
 
+    /// Copies that later steps will read, whatever the summaries of those tiles come to. Their owners then ship them with
+    /// the news, which saves a round trip. A wrong guess wastes its bytes.
+    ///
+    /// The engine asks when it opens the tile, and when it has planned a first step with inputs or the [gate](Self::gate).
+    /// It gives the number of steps that are `planned`, and the summaries of the last one's inputs.
+    fn standing_orders(
+        &self,
+        _tile: Self::Tile,
+        _planned: u32,
+        _inputs: &[&Self::Summary],
+    ) -> Vec<Read<Self>> {
+        Vec::new()
+    }
+
+    /// What a [standing order](Self::standing_orders) comes to, now that its tile has data and this summary. So an order can
+    /// name parts whose places in the tile are not known yet. The tile's owner is asked, and must be able to send the result.
+    fn fill(
+        &self,
+        _tile: Self::Tile,
+        order: Form<Self::Format>,
+        _: &Self::Summary,
+    ) -> Option<Form<Self::Format>> {
+        Some(order)
+    }
+
     /// Decides what a step does, from the summaries of its inputs. Must depend on nothing else.
     fn plan(&self, tile: Self::Tile, step: u32, inputs: &[&Self::Summary]) -> Plan<Self>;
 
@@ -156,6 +181,13 @@ pub enum Form<F> {
     Narrowed(F),
     /// Only these parts, bit for bit. The owner cuts them out as it sends them.
     Sliced(Slice),
+}
+
+impl<F> Form<F> {
+    /// Whether it is cut for one reader, and so is dropped with that.
+    pub(crate) fn is_slice(&self) -> bool {
+        matches!(self, Self::Sliced(_))
+    }
 }
 
 /// What a step comes to, once its inputs are known.

@@ -4,7 +4,8 @@
 //! *pulls*. The reader starts every exchange and the answer never changes, so any message may be lost,
 //! repeated or overtaken: a reader that hears nothing asks again.
 //!
-//! That is three legs. On the critical path a reader *awaits* instead, and is offered the whole tile in one.
+//! That is three legs. On the critical path a reader *awaits* instead, and is offered the whole tile in one. A reader
+//! that knows early what it will read places a *standing order*, and the copy is then *shipped* with the news.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +18,12 @@ pub enum Note<T, S, F> {
     Watch(T),
     /// The same, and if it is not finished yet, offer me the whole tile when it is.
     Await(T),
+    /// When you announce this tile, ship it in this form. I have set so many bytes aside for all my orders with you.
+    Standing(T, Form<F>, u64),
     /// The answer to a watch, or a borrower's to a loan.
     Finished(T, S),
+    /// The answer to a watch, if copies follow in these forms.
+    Shipped(T, S, Vec<Form<F>>),
     /// To the owner: fill this order, or have a node that pulled earlier relay it.
     Pull(Order<T, F>),
     /// Fill this order from what you hold; if you hold nothing, pass it to the owner.
@@ -72,4 +77,14 @@ pub enum Action<K: Kernel> {
     Send(OrderOf<K::Graph>, K::Data),
     /// Send a node a whole tile that it awaits, has lent or fetches, with its summary.
     Offer(Node, <K::Graph as Graph>::Tile, <K::Graph as Graph>::Summary, K::Data),
+}
+
+impl<K: Kernel> Action<K> {
+    /// The node that it goes to.
+    pub fn addressee(&self) -> Node {
+        match self {
+            Self::Tell(to, _) | Self::Offer(to, ..) => *to,
+            Self::Send(order, _) => order.reader,
+        }
+    }
 }

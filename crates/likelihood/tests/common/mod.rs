@@ -25,6 +25,7 @@ pub const CLUSTER: Cluster = Cluster {
     limits: Limits {
         receive_bytes: 1 << 30,
         pull_bytes: 1 << 16,
+        order_bytes: 1 << 13,
         open_tiles: 8,
         stint_length: 16,
         fan_out: 2,

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use check::{Moments, Sums};
-use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, finish, inputs, sliced};
+use graph::class::{Inputs, Node, Plan, Ran, Read, Step, TaskClass, announce, finish, inputs, sliced};
 use graph::{Class, Failure, Held, Patch, Stage, Summary, Tile};
 use problem::setup::Setup;
 use ptg::{Form, Home, Slice};
@@ -66,6 +66,14 @@ impl<const IMAGES: bool> TaskClass<1> for PatchChecks<IMAGES> {
         let steps =
             shape.spans_of_cells(shape.level_of(patch).0, &regressed.cells).map(|span| 1 + span - first);
         Some(steps.chain([self.steps(at) - 1]).map(|step| step as u32).collect())
+    }
+
+    /// The patch alone says which slices of the residuals it reads.
+    fn standing_orders(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Vec<Read> {
+        let [patch @ Summary::Patch(_)] = inputs else { return Vec::new() };
+        let steps = self.listed(at, inputs).into_iter().flatten().map(|step| step as usize);
+        let copying = steps.filter(|step| step + 1 < self.steps(at));
+        copying.flat_map(|step| self.plan(at, step, &[&Summary::Something, patch]).named_reads()).collect()
     }
 
     fn plan(&self, [patch]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {

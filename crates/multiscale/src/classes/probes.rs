@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, columns_in, doubles, finish, inputs, sliced};
+use graph::class::{
+    Inputs, Node, Plan, Ran, Read, Step, TaskClass, columns_in, doubles, finish, inputs, sliced,
+};
 use graph::{Class, Held, Patch, Seal, Stage, Summary};
 use operator::add;
 use ptg::{Form, Home, Slice};
@@ -131,6 +133,13 @@ impl TaskClass<1> for Sent {
         Plan::Run((runs.into_iter().flatten().map(|nth| quads[nth]).collect(), slice))
     }
 
+    /// An order names a run of quads, and is sent the columns of those that the tile has.
+    fn fill(&self, _: [usize; 1], order: Form<Precision>, summary: &Summary) -> Option<Form<Precision>> {
+        let Form::Sliced(quads) = order else { return Some(order) };
+        let own = within(summary.parts(), quads.runs().next()?);
+        (!own.is_empty()).then(|| Form::Sliced(columns_of(own)))
+    }
+
     fn bytes(&self, at: [usize; 1], form: Form<Precision>, summary: &Summary) -> u64 {
         self.0.bytes(at, form, summary)
     }
@@ -214,6 +223,18 @@ impl TaskClass<1> for OnSpan {
         Some(own.map(|[_, patch]| gate + 1 + patch - first).chain([self.steps(at) as u32 - 1]).collect())
     }
 
+    /// Of the patches near the span, as [`Sent::fill`] reads them.
+    fn standing_orders(&self, at @ [span]: [usize; 1], planned: usize, _: &[&Summary]) -> Vec<Read> {
+        let (shape, near) = (&self.0.shape, self.1.patches(span));
+        let is_sent =
+            |&&patch: &&usize| planned == 0 && shape.home_of_patch(patch).node != self.home(at).node;
+        let order = |&patch: &usize| {
+            let quads = quads_of(shape.cells(shape.level_of(patch).0, span));
+            (Class::SentProbes.at([patch]), Form::Sliced(Slice::new([quads])))
+        };
+        near.iter().filter(is_sent).map(order).collect()
+    }
+
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {
         let (shape, index) = (&self.0.shape, || self.inputs([span], step)[0].indices::<1>()[0]);
         let (level, quads) = match inputs {
@@ -231,7 +252,7 @@ impl TaskClass<1> for OnSpan {
         if own.is_empty() {
             return Plan::Skip;
         }
-        let slice = Slice::new(std::iter::once(own.start * QUAD..own.end * QUAD));
+        let slice = columns_of(own.clone());
         let reads = sliced(self.inputs([span], step)[0], &slice);
         Plan::RunOn(Task::Add { level, quads: quads[own].to_vec(), slice }, reads)
     }
@@ -316,6 +337,10 @@ impl OnSpan {
         }
         x
     }
+}
+
+fn columns_of(quads: Range<usize>) -> Slice {
+    Slice::new(std::iter::once(quads.start * QUAD..quads.end * QUAD))
 }
 
 fn quads_of(cells: Range<usize>) -> Range<usize> {

@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use farfield::{Contents, Operator, Package, Vectors, Watched};
-use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, inputs, whole};
+use graph::class::{Inputs, Node, Plan, Ran, Read, Reads, Step, TaskClass, inputs, whole};
 use graph::faults::{self, Place};
 use graph::{Class, Failure, Held, Summary, Tile};
+use itertools::Itertools;
 use ptg::{Form, Home, ROUTINE};
 use tile::{PANEL, Precision};
 
@@ -189,6 +190,17 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
 
     fn cancels(&self, at: [usize; N], step: usize, input: &Summary) -> bool {
         matches!(input, Summary::Tolerances(tolerances) if self.0.chain(at).skips(step, tolerances))
+    }
+
+    /// An export has data only if the node that it is for reads it.
+    fn standing_orders(&self, at: [usize; N], planned: usize, _: &[&Summary]) -> Vec<Read> {
+        if planned > 0 {
+            return Vec::new();
+        }
+        let chain = self.0.chain(at);
+        let tiles = chain.sources().as_ref().iter().map(|&source| chain.tile(source)).collect_vec();
+        let is_sent = |tile: &Tile| matches!(tile.class, Class::Export | Class::Distant);
+        tiles.into_iter().filter(is_sent).map(|tile| (tile, Form::Whole)).collect()
     }
 
     fn plan(&self, at: [usize; N], step: usize, summaries: &[&Summary]) -> Plan<Task> {

@@ -174,6 +174,20 @@ impl<K: Kernel> Copies<K> {
         if let Content::InTransit(order, _) = &copy.content { Some(order.clone()) } else { None }
     }
 
+    /// Sets room aside for a copy that its owner has shipped, if that takes no pinned copy's room. It counts as pulled.
+    pub fn expect(&mut self, order: OrderOf<K::Graph>, room: u64, last_reader: u64, budget: u64) {
+        let read = order.read();
+        if self.contains(&read) || self.pinned_bytes + room > budget {
+            return;
+        }
+        self.make_room(room, budget);
+        let content = Content::InTransit(order, Waiting { tiles: Vec::new(), orders: Vec::new() });
+        self.copies.insert(read, Copy { content, room, pins: 1, last_reader, released: 0, queued: None });
+        self.bytes += room;
+        self.pinned_bytes += room;
+        self.pulled_bytes += room;
+    }
+
     /// Keeps a copy that no step has asked for yet, if that takes no pinned copy's room.
     pub fn keep(&mut self, read: Read<K::Graph>, data: K::Data, room: u64, last_reader: u64, budget: u64) {
         if self.contains(&read) || self.pinned_bytes + room > budget {

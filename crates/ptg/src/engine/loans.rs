@@ -33,7 +33,7 @@ impl<T> Loans<T> {
 
 impl<K: Kernel> Engine<K> {
     fn is_idle(&self) -> bool {
-        self.running == 0 && self.to_run.is_empty() && self.loans.borrowed.is_none()
+        self.has_nothing_to_run() && self.loans.borrowed.is_none()
     }
 
     /// Asks for work if this node has none, and otherwise lends ready tiles that it would not run next.
@@ -65,7 +65,7 @@ impl<K: Kernel> Engine<K> {
         }
         self.loans.borrowed = Some(tile);
         self.chains.insert(tile, Chain::new(None, self.graph.steps(tile)));
-        self.watch_inputs(tile);
+        self.watch_inputs(tile, 0);
         self.queue_to_plan(tile);
     }
 
@@ -100,6 +100,6 @@ impl<K: Kernel> Engine<K> {
     }
 
     pub(super) fn waits_for_loans(&self) -> bool {
-        self.running == 0 && self.to_run.is_empty() && !self.loans.lent.is_empty()
+        self.has_nothing_to_run() && !self.loans.lent.is_empty()
     }
 }

@@ -14,14 +14,16 @@ mod catalog;
 mod chain;
 mod copies;
 mod loans;
+mod mail;
 mod planning;
 mod spares;
+mod standing;
 mod store;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -30,8 +32,10 @@ use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::loans::Loans;
+use self::mail::{Letter, Mail};
 use self::spares::Spares;
 pub use self::spares::{Cellar, Room};
+use self::standing::Standing;
 use self::store::Store;
 use crate::protocol::{NoteOf, OrderOf};
 use crate::{
@@ -52,6 +56,8 @@ pub struct Limits {
     pub receive_bytes: u64,
     /// Bytes of copies that are asked for at a time, besides critical ones.
     pub pull_bytes: u64,
+    /// Bytes of the receive budget that each [standing order](Graph::standing_orders) sets aside. With none, all is pulled.
+    pub order_bytes: u64,
     /// Tiles being worked on at once: the look-ahead. As many again for each handover whose tiles are being rebuilt.
     pub open_tiles: usize,
     /// Steps of one chain planned ahead, and so the longest that a worker is kept from more urgent work.
@@ -89,11 +95,11 @@ pub struct Engine<K: Kernel> {
     store: Store<K>,
     loans: Loans<Tile<K>>,
     spares: Spares<K>,
-    /// Stints that workers have.
-    running: usize,
+    standing: Standing<K::Graph>,
+    /// The stints that workers have, with their priorities.
+    running: Vec<(u64, Tile<K>)>,
     actions: Vec<Action<K>>,
-    /// Finished tiles with their watchers, by the priority that their news [waits until](Graph::news_waits_until).
-    news: BTreeMap<u64, Vec<(Node, Tile<K>)>>,
+    mail: Mail<K::Graph>,
     quiet_ticks: u32,
     /// See [`Self::set_frugal`].
     is_frugal: bool,
@@ -111,7 +117,8 @@ impl<K: Kernel> Engine<K> {
             limits,
             loans: Loans::new(me, graph.nodes(), limits.borrowing_reach),
             spares: Spares::default(),
-            running: 0,
+            standing: Standing::default(),
+            running: Vec::new(),
             lanes: Vec::from_iter((me < graph.nodes()).then(in_turn)),
             accumulating: None,
             graph,
@@ -123,7 +130,7 @@ impl<K: Kernel> Engine<K> {
             copies: Copies::default(),
             store: Store::default(),
             actions: Vec::new(),
-            news: BTreeMap::new(),
+            mail: Mail::new(),
             quiet_ticks: 0,
             is_frugal: false,
         };
@@ -136,8 +143,10 @@ impl<K: Kernel> Engine<K> {
         engine
     }
 
-    /// Takes what is to be sent. Call it after any other method that takes `&mut self`.
+    /// Takes what is to be sent. Call it after any other method that takes `&mut self`, or after several, whose
+    /// messages then share parcels. The notes for a node must be sent before its copies.
     pub fn actions(&mut self) -> std::vec::Drain<'_, Action<K>> {
+        self.post_mail();
         self.actions.drain(..)
     }
 
@@ -151,7 +160,7 @@ impl<K: Kernel> Engine<K> {
     pub fn take_stint(&mut self) -> Option<Stint<K>> {
         let Reverse(entry @ (_, tile)) = self.to_run.pop()?;
         self.loans.ready.remove(&entry);
-        self.running += 1;
+        self.running.push(entry);
         let chain = self.chains.get_mut(&tile).expect("only open tiles are queued");
         let mut steps = Vec::new();
         while let Some(planned) = chain.planned.pop_front_if(|planned| self.copies.have_come(&planned.pins)) {
@@ -168,7 +177,8 @@ impl<K: Kernel> Engine<K> {
 
     /// Takes back a tile from the worker that ran it.
     pub fn complete(&mut self, tile: Tile<K>, outcome: Outcome<K>) {
-        (self.quiet_ticks, self.running) = (0, self.running - 1);
+        self.quiet_ticks = 0;
+        self.running.retain(|&(_, other)| other != tile);
         let chain = self.chains.get_mut(&tile).expect("a running tile is open");
         chain.pins_in_use.drain(..).for_each(|read| self.copies.unpin(read));
         let has_branched = chain.branch.take_if(|&mut step| step < chain.applied).is_some();
@@ -199,9 +209,13 @@ impl<K: Kernel> Engine<K> {
         match note {
             Note::Watch(tile) => self.add_watcher(tile, from, false),
             Note::Await(tile) => self.add_watcher(tile, from, true),
+            Note::Standing(tile, form, room) => self.standing.take(from, (tile, form), room),
+            Note::Shipped(tile, summary, forms) if self.owner(tile) == from => {
+                self.hear_finished(tile, summary, forms)
+            }
+            Note::Shipped(..) => {}
             Note::Finished(tile, summary) if self.owner(tile) == from => {
-                self.learn(tile, summary);
-                self.advance();
+                self.hear_finished(tile, summary, Vec::new())
             }
             Note::Finished(tile, summary) => self.take_loaned(from, tile, summary, None),
             Note::Pull(order) if order.priority < ROUTINE => self.deliver(order),
@@ -264,7 +278,7 @@ impl<K: Kernel> Engine<K> {
         }
         let read = (tile, Form::Whole);
         let (room, last_reader) = (self.graph.room(&read, &summary), self.graph.last_reader(tile));
-        self.copies.keep(read, data, room, last_reader, self.limits.receive_bytes);
+        self.copies.keep(read, data, room, last_reader, self.room_for_pulls());
         self.hear(from, Note::Finished(tile, summary));
     }
 
@@ -295,6 +309,7 @@ impl<K: Kernel> Engine<K> {
         }
         // Room held for a lost tile would never come back, so all planning starts over.
         self.catalog.forget(has_moved);
+        self.standing.do_without(handover.from);
         self.seek_spares(handover);
         self.recall_loans();
         self.loans.idle.remove(&handover.from);
@@ -309,7 +324,7 @@ impl<K: Kernel> Engine<K> {
         }
         self.copies.abandon_transfers().into_iter().for_each(|order| self.deliver(order));
         for tile in open {
-            self.watch_inputs(tile);
+            self.watch_inputs(tile, 0);
             self.queue_to_plan(tile);
         }
         self.advance();
@@ -350,7 +365,7 @@ impl<K: Kernel> Engine<K> {
 
     /// For how many ticks this engine has got nowhere. None while it has anything to run.
     pub fn idle_ticks(&self) -> u32 {
-        if self.running == 0 && self.to_run.is_empty() { self.quiet_ticks } else { 0 }
+        if self.has_nothing_to_run() { self.quiet_ticks } else { 0 }
     }
 
     /// Changes [`Limits::receive_bytes`]. Copies in use are kept until their tasks have run.
@@ -402,6 +417,15 @@ impl<K: Kernel> Engine<K> {
         self.ownership.owner(self.graph.home(tile))
     }
 
+    fn has_nothing_to_run(&self) -> bool {
+        self.running.is_empty() && self.to_run.is_empty()
+    }
+
+    /// The receive budget, less what is set aside for standing orders.
+    fn room_for_pulls(&self) -> u64 {
+        self.limits.receive_bytes.saturating_sub(self.standing.room)
+    }
+
     fn tell(&mut self, to: Node, note: NoteOf<K::Graph>) {
         if to != self.me && self.ownership.is_member(to) {
             self.actions.push(Action::Tell(to, note));
@@ -434,8 +458,7 @@ impl<K: Kernel> Engine<K> {
         for (watcher, awaits) in self.store.finish(tile, data.clone()) {
             match data.as_ref().filter(|_| awaits && self.ownership.is_member(watcher)) {
                 Some(data) => self.actions.push(Action::Offer(watcher, tile, summary.clone(), data.clone())),
-                None if awaits || until == 0 => self.tell(watcher, Note::Finished(tile, summary.clone())),
-                None => self.news.entry(until).or_default().push((watcher, tile)),
+                None => self.hold(watcher, Letter::News(tile), if awaits { 0 } else { until }),
             }
         }
         self.offer_spare(tile);
@@ -448,17 +471,6 @@ impl<K: Kernel> Engine<K> {
                 && self.ownership.sole_owner(self.graph.home(tile).node) == Some(self.me)
     }
 
-    /// Sends the news that need wait no longer.
-    fn break_news(&mut self) {
-        let next = self.next_priority().unwrap_or(u64::MAX);
-        while let Some(due) = self.news.first_entry().filter(|news| *news.key() <= next) {
-            for (watcher, tile) in due.remove() {
-                let summary = self.catalog.get(tile).expect("a node never forgets its own tiles").clone();
-                self.tell(watcher, Note::Finished(tile, summary));
-            }
-        }
-    }
-
     fn take_loaned(&mut self, from: Node, tile: Tile<K>, summary: Summary<K>, data: Option<K::Data>) {
         if self.end_loan(tile, from) {
             self.quiet_ticks = 0;
@@ -468,10 +480,10 @@ impl<K: Kernel> Engine<K> {
     }
 
     fn add_watcher(&mut self, tile: Tile<K>, watcher: Node, awaits: bool) {
-        match self.catalog.get(tile).filter(|_| self.owner(tile) == self.me) {
-            Some(summary) => self.tell(watcher, Note::Finished(tile, summary.clone())),
-            None => self.store.add_watcher(tile, watcher, awaits),
+        if self.catalog.get(tile).is_none() || self.owner(tile) != self.me {
+            return self.store.add_watcher(tile, watcher, awaits);
         }
+        self.hold(watcher, Letter::News(tile), if awaits { 0 } else { self.graph.news_waits_until(tile) });
     }
 
     fn learn(&mut self, tile: Tile<K>, summary: Summary<K>) {

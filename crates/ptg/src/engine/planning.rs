@@ -38,11 +38,10 @@ impl<K: Kernel> Engine<K> {
         }
         self.fetch_spares();
         self.trade();
-        self.break_news();
     }
 
     fn may_pull(&self) -> bool {
-        !self.is_frugal || (self.running == 0 && self.to_run.is_empty() && !self.copies.is_pulling())
+        !self.is_frugal || (self.has_nothing_to_run() && !self.copies.is_pulling())
     }
 
     /// Opens a lane's next tiles, or finishes them from their spares.
@@ -74,13 +73,17 @@ impl<K: Kernel> Engine<K> {
             return;
         }
         self.chains.insert(tile, Chain::new(Some(lane), self.graph.steps(tile)));
-        self.watch_inputs(tile);
+        if self.graph.nodes() > 1 {
+            self.foresee(tile, self.graph.standing_orders(tile, 0, &[]), 0);
+        }
+        self.watch_inputs(tile, 0);
         self.queue_to_plan(tile);
     }
 
     /// Asks about all of a chain's inputs at once, so that planning does not pay a round trip a step.
     /// A first step with inputs may conclude the chain, so until it is planned only they are asked about.
-    pub(super) fn watch_inputs(&mut self, tile: Tile<K>) {
+    /// Routine questions are [held](Self::hold) `until` that priority.
+    pub(super) fn watch_inputs(&mut self, tile: Tile<K>, until: u64) {
         if self.graph.nodes() == 1 {
             return;
         }
@@ -98,14 +101,7 @@ impl<K: Kernel> Engine<K> {
                 continue;
             }
             let is_critical = self.graph.priority(tile, step) < ROUTINE;
-            for input in inputs {
-                if self.catalog.expect(input, is_critical) {
-                    self.tell(
-                        self.owner(input),
-                        if is_critical { Note::Await(input) } else { Note::Watch(input) },
-                    );
-                }
-            }
+            inputs.into_iter().for_each(|input| self.watch(input, is_critical, until));
         }
     }
 
@@ -154,7 +150,13 @@ impl<K: Kernel> Engine<K> {
                 return true;
             }
             let plan = self.graph.plan(tile, index, &summaries);
-            let is_gate = !matches!(plan, Plan::Conclude(_)) && index == self.graph.gate(tile);
+            let goes_on = !matches!(plan, Plan::Conclude(_));
+            let is_gate = goes_on && index == self.graph.gate(tile);
+            let opens_more = index == 0 && goes_on && !inputs.is_empty() || index > 0 && is_gate;
+            let foreseen = match opens_more && self.graph.nodes() > 1 {
+                true => self.graph.standing_orders(tile, index + 1, &summaries),
+                false => Vec::new(),
+            };
             if is_gate {
                 chain.listed =
                     self.graph.listed(tile, &summaries).map(|later| (0..=index).chain(later).collect());
@@ -177,15 +179,21 @@ impl<K: Kernel> Engine<K> {
             } else {
                 chain.next = next;
             }
-            if index == 0 && !inputs.is_empty() || index > 0 && is_gate {
-                self.watch_inputs(tile);
+            if opens_more {
+                // What this node's own tiles lead it to ask goes out with their news.
+                let is_own = |input| self.owner(input) == self.me;
+                let waits =
+                    |&input: &Tile<K>| if is_own(input) { self.graph.news_waits_until(input) } else { 0 };
+                let until = inputs.iter().map(waits).min().unwrap_or(0);
+                self.foresee(tile, foreseen, until);
+                self.watch_inputs(tile, until);
             }
         }
     }
 
     /// Orders a copy that `reader` will want, if there is room to spare. No step pins it, so its room comes back on arrival.
     fn pull_ahead(&mut self, input: Tile<K>, reader: Tile<K>, priority: u64) {
-        let (read, budget) = ((input, Form::Whole), self.limits.receive_bytes);
+        let (read, budget) = ((input, Form::Whole), self.room_for_pulls());
         let room = self.graph.room(&read, self.catalog.get(input).expect("it is finished"));
         let is_held = self.owner(input) == self.me || self.copies.contains(&read);
         if !is_held && !self.is_frugal && self.copies.bytes() + room <= budget {
@@ -222,18 +230,17 @@ impl<K: Kernel> Engine<K> {
         let room = |read: &Read<K::Graph>| {
             self.graph.room(read, self.catalog.get(read.0).expect("a step reads only its inputs"))
         };
-        if !self.copies.admits(&pins, room, self.limits.receive_bytes) {
+        if !self.copies.admits(&pins, room, self.room_for_pulls()) {
             return None;
         }
         let new: Reads<K::Graph> =
             pins.iter().filter(|read| !self.copies.pin(read, tile, priority)).cloned().collect();
         let rooms: ArrayVec<u64, MAX_READS> = new.iter().map(room).collect();
-        self.copies.make_room(rooms.iter().sum(), self.limits.receive_bytes);
+        self.copies.make_room(rooms.iter().sum(), self.room_for_pulls());
         for ((input, form), room) in new.into_iter().zip(rooms) {
             let order = Order { tile: input, form, reader: self.me, priority };
-            // A slice is cut for one reader, so it is dropped with that.
-            let is_slice = matches!(order.form, Form::Sliced(_));
-            let last_reader = if is_slice { self.graph.rank(tile) } else { self.graph.last_reader(input) };
+            let last_reader =
+                if order.form.is_slice() { self.graph.rank(tile) } else { self.graph.last_reader(input) };
             self.copies.reserve(order, room, last_reader, tile);
         }
         Some([reads, pins])

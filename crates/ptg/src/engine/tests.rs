@@ -45,6 +45,7 @@ fn is_held_among(heirs: Vec<Node>) -> [bool; 2] {
     let limits = Limits {
         receive_bytes: 0,
         pull_bytes: 0,
+        order_bytes: 0,
         open_tiles: 2,
         stint_length: 1,
         fan_out: 1,
