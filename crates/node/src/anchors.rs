@@ -5,7 +5,7 @@
 //! has two of the dataset's holders take a copy, or three if its disk is full. The answer lists those three. A node that runs a later evaluation fetches them once, through
 //! its gang, and keeps a copy too. If none can be had, the evaluation starts again and chooses its own.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use ledger::{Caller, Ledger, Role, Run};
+use ledger::{Caller, Ledger, OwnerId, Role, Run};
 use likelihood::{Attempt, Predictors};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -24,11 +24,12 @@ use transport::Endpoint;
 
 use super::calls::{self, Question, Service};
 use super::datasets::{Datasets, File, Named};
-use super::{blocking, records};
+use super::{blocking, host, records};
 
-/// What a node keeps on its disk. The files that have been unused for longest go first.
-const MOST_FILES: usize = 64;
+/// What a node keeps on its disk. The analyst who has most there loses the file that has been unused for longest.
 const MOST_BYTES: u64 = 256 << 20;
+/// Each file is kept open. So they are at most this many, and take at most a sixteenth of the limit on open files.
+const MOST_FILES: u64 = 1_024;
 /// The most bytes that a file of predictors may have.
 const LONGEST: u64 = 32 << 20;
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,7 +38,7 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 enum Ask {
     Has { checksum: u64 },
-    Take { checksum: u64, file: Named, from: SocketAddr },
+    Take { checksum: u64, owner: OwnerId, file: Named, from: SocketAddr },
 }
 
 impl Question for Ask {
@@ -49,8 +50,14 @@ impl Question for Ask {
 pub struct Anchors {
     endpoint: Endpoint,
     datasets: Arc<Datasets>,
-    /// Each file with its checksum, the most recently used first.
-    files: Arc<Mutex<VecDeque<(u64, File)>>>,
+    /// The most recently used first.
+    files: Arc<Mutex<VecDeque<Kept>>>,
+}
+
+struct Kept {
+    checksum: u64,
+    owner: OwnerId,
+    file: File,
 }
 
 impl Anchors {
@@ -70,7 +77,7 @@ impl Anchors {
         };
         let Ok((checksum, file)) = blocking(write).await else { return Vec::new() };
         let (file, from) = (self.datasets.publish(file).await, self.endpoint.me().address);
-        let own = self.keep(checksum, &file).then_some(from);
+        let own = self.keep(checksum, run.owner, &file).then_some(from);
         // The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
         let first = timeout(TIMEOUT, ledger.file_of(&run.dataset, 0)).await.ok().and_then(Result::ok);
         let first = first.as_ref().unwrap_or(&run.dataset);
@@ -80,8 +87,8 @@ impl Anchors {
         let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
         let all = team.chain(first.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address);
         let others = all.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
-        let copy =
-            async |to| self.ask(to, Ask::Take { checksum, file: file.named(), from }).await.map(|_| to);
+        let take = || Ask::Take { checksum, owner: run.owner, file: file.named(), from };
+        let copy = async |to| self.ask(to, take()).await.map(|_| to);
         join_all(others.map(copy)).await.into_iter().flatten().chain(own).collect()
     }
 
@@ -119,7 +126,7 @@ impl Anchors {
                     && let Some(file) = self.datasets.fetch(named, from, &gang).await
                     && will_do(file.clone()).await
                 {
-                    self.keep(checksum, &file);
+                    self.keep(checksum, run.owner, &file);
                     return Ok(true);
                 }
             }
@@ -130,8 +137,8 @@ impl Anchors {
     async fn answer(self, ask: Ask) -> Option<Named> {
         match ask {
             Ask::Has { checksum } => self.find(checksum).map(|file| file.named()),
-            Ask::Take { checksum, file, from } if file.1 <= LONGEST => {
-                self.keep(checksum, &self.datasets.fetch(file, from, &[]).await?).then_some(file)
+            Ask::Take { checksum, owner, file, from } if file.1 <= LONGEST => {
+                self.keep(checksum, owner, &self.datasets.fetch(file, from, &[]).await?).then_some(file)
             }
             Ask::Take { .. } => None,
         }
@@ -143,21 +150,45 @@ impl Anchors {
 
     fn find(&self, checksum: u64) -> Option<File> {
         let mut files = self.files.lock();
-        let place = files.iter().position(|(own, file)| *own == checksum && file.may_idle())?;
+        let place = files.iter().position(|it| it.checksum == checksum && it.file.may_idle())?;
         files.make_contiguous()[..=place].rotate_right(1);
-        Some(files[0].1.clone())
+        Some(files[0].file.clone())
     }
 
     /// Returns whether there was room on the disk. On a full one the file is in memory, which it would keep from runs.
-    fn keep(&self, checksum: u64, file: &File) -> bool {
-        let (mut files, mut bytes) = (self.files.lock(), 0);
-        files.retain(|old| old.0 != checksum);
-        files.push_front((checksum, file.clone()));
-        files.retain(|(_, file)| {
-            bytes += file.named().1;
-            bytes <= MOST_BYTES && file.may_idle()
-        });
-        files.truncate(MOST_FILES);
+    fn keep(&self, checksum: u64, owner: OwnerId, file: &File) -> bool {
+        let mut files = self.files.lock();
+        files.retain(|old| (old.checksum, old.owner) != (checksum, owner));
+        files.push_front(Kept { checksum, owner, file: file.clone() });
+        files.retain(|it| it.file.may_idle());
+        let least = MOST_BYTES / (host::open_files() / 16).clamp(1, MOST_FILES);
+        let charge = |it: &Kept| (it.owner, it.file.named().1.max(least));
+        while let Some(place) = victim(&Vec::from_iter(files.iter().map(charge))) {
+            files.remove(place);
+        }
         file.may_idle()
+    }
+}
+
+/// Which file must go, if any. Each has an owner and its bytes, and the most recently used is first.
+fn victim(files: &[(OwnerId, u64)]) -> Option<usize> {
+    let mut held = HashMap::<OwnerId, u64>::new();
+    files.iter().for_each(|&(owner, bytes)| *held.entry(owner).or_default() += bytes);
+    // The newest stays, since an answer is about to say that it is here. Of equal ones, `max_by_key` gives the last.
+    (1..files.len())
+        .max_by_key(|&place| held[&files[place].0])
+        .filter(|_| held.values().sum::<u64>() > MOST_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_analyst_who_keeps_most_loses_their_oldest_file() {
+        let files = |owners: &[OwnerId]| Vec::from_iter(owners.iter().map(|&owner| (owner, MOST_BYTES / 4)));
+        assert_eq!(victim(&files(&[2, 2, 2, 1])), None);
+        assert_eq!(victim(&files(&[2, 2, 2, 2, 1])), Some(3));
+        assert_eq!(victim(&files(&[5, 4, 3, 2, 1])), Some(4));
     }
 }

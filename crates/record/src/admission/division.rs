@@ -5,6 +5,13 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use crate::record::{Demand, OwnerId};
 
+/// Work of at most this many milliseconds is *light*: the rounds of the ledger take about as long, so it keeps no node busy.
+const LIGHT: u64 = 50;
+/// Even the smallest evaluation costs the nodes about this many.
+const LEAST_WORK: u64 = 5;
+/// So many fits or analysts whose work is light count as one node.
+pub const LIGHT_TO_A_NODE: usize = 4;
+
 /// What an evaluation, a fit or an analyst could use.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
 pub struct Want {
@@ -14,24 +21,38 @@ pub struct Want {
     pub useful: usize,
     /// Milliseconds that its largest evaluation would take on one node.
     pub work: u64,
+    /// Those that all its evaluations would take, if that is known.
+    pub backlog: Option<u64>,
 }
 
 impl Want {
     /// A fit of which nothing is known.
-    pub const ONE_NODE: Self = Self { efficient: 1, useful: 1, work: 0 };
+    pub const ONE_NODE: Self = Self { efficient: 1, useful: 1, work: 0, backlog: None };
 
     /// For one evaluation, whose width may be `forced`.
     pub fn of(demand: &Demand, forced: Option<usize>) -> Self {
         let useful = forced.unwrap_or(demand.useful_nodes).clamp(1, u16::MAX.into());
         let efficient = forced.or(demand.efficient_nodes).map_or(useful, |nodes| nodes.clamp(1, useful));
-        Self { efficient, useful, work: demand.work }
+        // Only an earlier release leaves out the efficient width, and its work may be unknown.
+        let is_known = demand.efficient_nodes.is_some() && forced.is_none_or(|nodes| nodes <= 1);
+        Self {
+            efficient,
+            useful,
+            work: demand.work,
+            backlog: is_known.then_some(demand.work.max(LEAST_WORK)),
+        }
+    }
+
+    pub fn is_light(&self) -> bool {
+        self.backlog.is_some_and(|backlog| backlog <= LIGHT)
     }
 
     pub fn total(wants: impl IntoIterator<Item = Self>) -> Self {
-        wants.into_iter().fold(Self::default(), |sum, want| Self {
+        wants.into_iter().fold(Self { backlog: Some(0), ..Self::default() }, |sum, want| Self {
             efficient: sum.efficient + want.efficient,
             useful: sum.useful + want.useful,
             work: sum.work.max(want.work),
+            backlog: sum.backlog.zip(want.backlog).map(|(sum, more)| sum.saturating_add(more)),
         })
     }
 }
@@ -71,15 +92,18 @@ pub fn shares(fits: &[Claimant], nodes: usize) -> Vec<Share> {
 
 /// Max-min fairness in whole nodes, among the nodes that each can use efficiently. The nodes that do not divide evenly
 /// go one each to the quickest evaluations, where a node ends the most of them. Nodes that nobody can use efficiently go
-/// to whoever has the most work for each node, and can still gain from one more.
+/// to whoever has the most work for each node, and can still gain from one more. Light work has a node too, but
+/// is charged only a part of it.
 fn divide(wants: &[Want], least: &[usize], nodes: usize) -> Vec<usize> {
-    let at = |level: usize| {
-        wants.iter().zip(least).map(move |(want, &least)| want.efficient.min(level).max(least))
-    };
+    let light = wants.iter().filter(|want| want.is_light()).count();
+    let nodes_for_heavy = nodes.saturating_sub(light / LIGHT_TO_A_NODE);
+    let nodes = nodes_for_heavy + light;
+    let efficient = |i: usize| if wants[i].is_light() { 1 } else { wants[i].efficient };
+    let at = |level: usize| (0..wants.len()).map(move |i| efficient(i).min(level).max(least[i]));
     let level = Vec::from_iter(1..=nodes).partition_point(|&level| at(level).sum::<usize>() <= nodes);
     let mut shares = Vec::from_iter(at(level));
     let mut quickest =
-        Vec::from_iter((0..wants.len()).filter(|&i| shares[i] == level && level < wants[i].efficient));
+        Vec::from_iter((0..wants.len()).filter(|&i| shares[i] == level && level < efficient(i)));
     quickest.sort_by_key(|&i| wants[i].work);
     quickest.truncate(nodes.saturating_sub(shares.iter().sum()));
     quickest.into_iter().for_each(|i| shares[i] += 1);

@@ -6,13 +6,14 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 
+use super::division::LIGHT_TO_A_NODE;
 use super::{Capacities, Cuts, Job, Node, Queue, Tenant, rates, shares};
 use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
 use crate::share_of;
 
 /// A fit that is below its share starts at once, beside runs that cannot be taken back, up to this many.
 pub const MOST_RUNS_PER_NODE: usize = 16;
-/// A node with many workers takes a run for each this many, since a small evaluation cannot use them all.
+/// A run keeps up to this many of a node's workers busy, and only one if its work is light. The rest are idle.
 const THREADS_PER_RUN: usize = 8;
 /// In a gang, a node behind a slow link counts as this many times slower than it computes.
 const DISTANCE_PENALTY: f64 = 4.0;
@@ -43,7 +44,8 @@ fn fewest_open(job: &Job, widths: &RangeInclusive<usize>) -> usize {
 pub enum Access {
     /// Any: both its fit and its owner are within their shares.
     Anywhere,
-    /// Those that no other analyst uses: its owner has more fits than nodes.
+    /// Those that no other analyst uses: its owner has more fits than nodes. A quick one may also join any run of its owner,
+    /// since a node divides its workers between analysts, and not between runs.
     BesideOwnRuns,
     /// Only idle ones: its fit has its share already.
     Idle,
@@ -54,6 +56,8 @@ pub struct Cluster<'a> {
     pub nodes: Vec<Node>,
     /// For each node, the fit and the owner that it is kept for, until that fit's next evaluation starts.
     kept: Vec<Option<(FitId, OwnerId)>>,
+    /// For each node, those of its runs that use little of it.
+    light: Vec<Light>,
     /// All the fits that have a last gang, and no run at present.
     returning: BTreeSet<FitId>,
     cuts: &'a Cuts,
@@ -66,8 +70,23 @@ pub struct Cluster<'a> {
     pub displaced: Vec<RunId>,
 }
 
-/// Memory kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
-/// `bytes` on each node. When the earlier ones have ended it fits.
+/// How many of a node's runs are [light](super::Want::is_light).
+#[derive(Clone, Copy, Default)]
+struct Light {
+    runs: usize,
+    /// Those with which all the work of their fits is light. The rest are of batches, which keep a node busy.
+    fits: usize,
+}
+
+impl Light {
+    fn count(&mut self, job: &Job, queue: &Queue) {
+        self.runs += usize::from(job.want().is_light());
+        self.fits += usize::from(job.want().is_light() && queue.want.is_light());
+    }
+}
+
+/// Room kept for the longest-waiting evaluation that did not fit: runs later than `since` must leave
+/// `bytes` on each node, and a place among its runs. When the earlier ones have ended it fits.
 #[derive(Clone, Copy)]
 struct Reservation {
     since: RunId,
@@ -82,6 +101,7 @@ impl<'a> Cluster<'a> {
     /// `kept` lists nodes, and the fit that each is kept for.
     pub fn new<'q>(
         nodes: Vec<Node>,
+        queues: impl Iterator<Item = &'q Queue>,
         kept: impl Iterator<Item = (MemberId, &'q Queue)>,
         cuts: &'a Cuts,
     ) -> Self {
@@ -92,9 +112,17 @@ impl<'a> Cluster<'a> {
             kept.get(&node.peer.id)?.iter().copied().max_by_key(came_last)
         };
         let kept = nodes.iter().map(of_node).collect();
+        let running = queues.flat_map(|queue| queue.running.iter().map(move |it| (it.run, (&it.job, queue))));
+        let running = BTreeMap::from_iter(running);
+        let mut light = vec![Light::default(); nodes.len()];
+        for (light, node) in light.iter_mut().zip(&nodes) {
+            let runs = node.runs.iter().filter_map(|tenant| running.get(&tenant.run));
+            runs.for_each(|(job, queue)| light.count(job, queue));
+        }
         Self {
             nodes,
             kept,
+            light,
             returning,
             cuts,
             reserved: None,
@@ -201,10 +229,12 @@ impl<'a> Cluster<'a> {
         access: Access,
     ) -> Option<Gang> {
         let (narrowest, width) = (*widths.start(), *widths.end());
-        let is_quick = job.demand.work > 0 && job.demand.work / width as u64 <= QUICK;
+        let is_known = job.demand.work > 0 || job.want().is_light();
+        let is_quick = is_known && job.demand.work / width as u64 <= QUICK;
         let room_on = |i: usize| self.room(i, queue, is_quick);
         let has_room = |i: usize| !self.shunned.contains(&i) && room_on(i) >= footprint(&job.demand, width);
-        let open = (0..self.nodes.len()).filter(|&i| self.has_slot(i, queue, access) && has_room(i));
+        let may_use = |i: usize| self.has_slot(i, queue) && self.may_use(i, (job, queue), access, is_quick);
+        let open = (0..self.nodes.len()).filter(|&i| may_use(i) && has_room(i));
         let open = Vec::from_iter(open);
         if open.len() < fewest_open(job, &widths) {
             return None;
@@ -214,7 +244,7 @@ impl<'a> Cluster<'a> {
         // A gang goes at the pace of its slowest member, so it is widened only while that makes it faster, or lets it last.
         let (mut room, mut slowest, mut best) = (u64::MAX, u64::MAX, None);
         for (&i, width) in gang.iter().zip(1..) {
-            (room, slowest) = (room.min(room_on(i)), slowest.min(self.pace(i, queue.fit, gang.len())));
+            (room, slowest) = (room.min(room_on(i)), slowest.min(self.pace(i, queue, gang.len())));
             if width >= narrowest && room >= footprint(&job.demand, width) {
                 let pace = if job.forced.is_some() { 1 } else { slowest };
                 let lasts = width >= job.narrowest_that_lasts();
@@ -228,12 +258,13 @@ impl<'a> Cluster<'a> {
             gang.sort_unstable();
         }
         let members = Vec::from_iter(gang.iter().map(|&i| &self.nodes[i]));
-        let speeds = (rates::expected(&members, queue.dataset).into_iter().zip(members))
-            .map(|(worker, node)| worker * node.threads as f64 / (node.runs.len() + 1) as f64);
+        let speeds = (rates::expected(&members, queue.dataset).into_iter().zip(&gang))
+            .map(|(worker, &i)| worker * self.nodes[i].threads as f64 / (self.weight_of_runs(i) + 1) as f64);
         let room = gang.iter().map(|&i| room_on(i)).min()?;
         let (shares, memory) = shares::divide(&job.demand, &Vec::from_iter(speeds), room);
         for &i in &gang {
             self.nodes[i].runs.push(Tenant { run: RunId::MAX, owner: queue.owner, memory });
+            self.light[i].count(job, queue);
         }
         self.returning.remove(&queue.fit);
         self.kept.iter_mut().for_each(|kept| _ = kept.take_if(|(fit, _)| *fit == queue.fit));
@@ -254,7 +285,7 @@ impl<'a> Cluster<'a> {
             (
                 cuts,
                 would_wait,
-                Reverse((self.pace(i, queue.fit, width), warmth)),
+                Reverse((self.pace(i, queue, width), warmth)),
                 node.runs.len(),
                 node.datasets.len(),
             )
@@ -268,27 +299,57 @@ impl<'a> Cluster<'a> {
         gang
     }
 
-    /// How fast a new run of `fit` would go on a node, in thousandths of a worker.
-    fn pace(&self, i: usize, fit: FitId, width: usize) -> u64 {
+    /// How fast a new run of a fit would go on a node, in thousandths of a worker.
+    fn pace(&self, i: usize, queue: &Queue, width: usize) -> u64 {
         let node = &self.nodes[i];
         let speed = node.speed / if node.is_distant && width > 1 { DISTANCE_PENALTY } else { 1.0 };
-        (1e3 * speed * node.threads as f64 / (self.load(i, fit) + 1) as f64) as u64
+        // Light runs spread out, so each counts in full for another.
+        let runs = if queue.want.is_light() { node.runs.len() } else { self.weight_of_runs(i) };
+        let load = runs + usize::from(self.is_kept_from(i, queue));
+        (1e3 * speed * node.threads as f64 / (load + 1) as f64) as u64
     }
 
-    /// A node's runs, and the one that it is kept for.
-    fn load(&self, i: usize, fit: FitId) -> usize {
-        self.nodes[i].runs.len() + usize::from(self.kept[i].is_some_and(|(other, _)| other != fit))
+    /// A node's runs, of which those of light fits count for a part.
+    fn weight_of_runs(&self, i: usize) -> usize {
+        let light = self.light[i].fits;
+        self.nodes[i].runs.len() - light + light / LIGHT_TO_A_NODE
     }
 
-    fn has_slot(&self, i: usize, queue: &Queue, access: Access) -> bool {
-        let node = &self.nodes[i];
-        let others = node.runs.iter().filter(|tenant| tenant.owner != queue.owner).count();
+    /// Whether a node is kept for another fit.
+    fn is_kept_from(&self, i: usize, queue: &Queue) -> bool {
+        self.kept[i].is_some_and(|(other, _)| other != queue.fit)
+    }
+
+    /// Whether a node has a place among its runs for one more of this owner.
+    fn has_slot(&self, i: usize, queue: &Queue) -> bool {
+        let runs = &self.nodes[i].runs;
+        let others = runs.iter().filter(|tenant| tenant.owner != queue.owner).count();
         let slots = share_of(MOST_RUNS_PER_NODE as u64, others as u64).max(1) as usize;
-        let is_within_slots = node.runs.len() < MOST_RUNS_PER_NODE.min(others + slots);
-        let is_own = others == 0 && self.kept[i].is_none_or(|(_, owner)| owner == queue.owner);
-        let is_idle = self.load(i, queue.fit) < (node.threads / THREADS_PER_RUN).max(1);
-        is_within_slots
-            && (access == Access::Anywhere || (access == Access::BesideOwnRuns && is_own) || is_idle)
+        let reserved = usize::from(self.reserved.is_some());
+        runs.len() < (MOST_RUNS_PER_NODE - reserved).min(others + slots)
+    }
+
+    fn may_use(&self, i: usize, (job, queue): (&Job, &Queue), access: Access, is_quick: bool) -> bool {
+        let (node, is_own) = (&self.nodes[i], |tenant: &Tenant| tenant.owner == queue.owner);
+        let is_only_own =
+            node.runs.iter().all(is_own) && self.kept[i].is_none_or(|(_, owner)| owner == queue.owner);
+        match access {
+            Access::Anywhere => true,
+            Access::BesideOwnRuns if is_only_own || is_quick && node.runs.iter().any(is_own) => true,
+            _ => self.has_idle_workers(i, job, queue),
+        }
+    }
+
+    /// Whether the workers that a node's runs leave idle are as many as this evaluation can use.
+    fn has_idle_workers(&self, i: usize, job: &Job, queue: &Queue) -> bool {
+        let (node, Light { runs: light, fits }) = (&self.nodes[i], self.light[i]);
+        let of_heavy = node.threads.min(THREADS_PER_RUN);
+        let heavy = node.runs.len() - light + usize::from(self.is_kept_from(i, queue));
+        let (light, wanted) = match job.want().is_light() {
+            true => (light, 1),
+            false => (light - fits + fits / LIGHT_TO_A_NODE, of_heavy),
+        };
+        heavy * of_heavy + light + wanted <= node.threads
     }
 
     /// The most that a new run of a fit may have on a node.
@@ -298,9 +359,10 @@ impl<'a> Cluster<'a> {
         let of_returning = node.last_tenant.filter(|it| is_spared(it.0)).map_or(0, |it| it.1);
         let reservation = self.reserved.filter(|reserved| !(is_quick && reserved.is_blocked));
         let reserved = reservation.map_or(0, |it| it.bytes + node.used_after(it.since));
-        let (used, is_newcomer) = (node.used_after(0), node.runs.iter().all(|it| it.owner != owner));
+        let used = node.used_after(0);
         // An analyst has one run at most in the lane, so a queue of them cannot fill it.
-        let lane = if is_newcomer { node.small_lane } else { 0 };
+        let has_small_run = node.runs.iter().any(|it| it.owner == owner && it.memory <= node.small_lane);
+        let lane = if has_small_run { 0 } else { node.small_lane };
         let in_lane = lane.saturating_sub(used.saturating_sub(node.memory));
         // What passes a waiting evaluation by the lane must stay within it, and is then not in that one's way.
         let passing = match reservation {

@@ -4,7 +4,7 @@
 //! nodes are divided evenly between the analysts, an analyst's share between their fits, and a fit's share between
 //! its evaluations. A lone evaluation is as wide as is useful, and under load gangs are narrow and have their nodes
 //! to themselves. Runs share a node only when a fit would otherwise have to wait for what others hold beyond their
-//! share.
+//! share, or when a run's work is so light that it leaves most of the node idle.
 //!
 //! | File | Decides |
 //! |---|---|
@@ -256,10 +256,11 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
     let mut claims = Vec::from_iter(queues.into_iter().zip(shares).map(claim));
     let mut decisions = recall(&mut claims, &mut nodes, &capacities);
 
-    let kept = claims.iter().filter(|claim| claim.held == 0).flat_map(|Claim { queue, share, .. }| {
+    let resting = claims.iter().filter(|claim| claim.held == 0 && !claim.queue.want.is_light());
+    let kept = resting.flat_map(|Claim { queue, share, .. }| {
         queue.last_gang.iter().take(share.of_fit).map(move |&node| (node, queue))
     });
-    let mut cluster = Cluster::new(nodes, kept, cuts);
+    let mut cluster = Cluster::new(nodes, claims.iter().map(|claim| &claim.queue), kept, cuts);
     let mut held_by = BTreeMap::<OwnerId, usize>::new();
     claims.iter().for_each(|claim| *held_by.entry(claim.queue.owner).or_default() += claim.held);
     claims.retain(|claim| !claim.queue.jobs.is_empty());

@@ -592,3 +592,70 @@ fn a_long_run_gives_way_to_anothers_short_ones_and_still_ends() {
 fn a_long_run_goes_on_if_it_would_lose_more_than_the_other_gains() {
     assert_eq!([contest(1900, 2).1, contest(0, LONG / 2).1], [LONG; 2]);
 }
+
+/// A fit with evaluations that each take this many milliseconds on one node, and could use no second.
+fn brief(fit: u64, jobs: u64, milliseconds: u64) -> Queue {
+    let mut queue = queue(fit, jobs, 1 << 20, 1);
+    queue
+        .jobs
+        .iter_mut()
+        .for_each(|job| (job.demand.work, job.demand.efficient_nodes) = (milliseconds, Some(1)));
+    Queue { want: Want::total(queue.jobs.iter().map(Job::want)), ..queue }
+}
+
+#[test]
+fn analysts_with_light_work_are_charged_a_part_of_a_node_each() {
+    let width_beside = |others: u64, jobs| {
+        let (mut cluster, mut queues) = (nodes(4), vec![sized(0, 20, 8, 24)]);
+        for fit in 1..=others {
+            let mut queue = Queue { owner: fit, last_gang: vec![fit % 4], ..brief(fit, jobs, 5) };
+            if fit % 2 == 1 {
+                occupy(&mut cluster[fit as usize % 4..][..1], &mut queue, fit, 1 << 20);
+            }
+            queues.push(queue);
+        }
+        gangs(cluster, queues)[&0].len()
+    };
+    assert_eq!([3, 4, 40].map(|others| width_beside(others, 1)), [4, 3, 1]);
+    assert_eq!(width_beside(1, 40), 2, "a batch is not light");
+}
+
+#[test]
+fn a_batch_of_light_points_takes_a_worker_for_each() {
+    let started = |milliseconds| {
+        let cluster = Vec::from_iter(nodes(2).into_iter().map(|node| Node { threads: 4, ..node }));
+        starts(cluster, vec![brief(1, 40, milliseconds)]).len()
+    };
+    assert_eq!([5, 500].map(started), [8, 2]);
+}
+
+#[test]
+fn a_quick_evaluation_starts_beside_its_owners_long_one_on_a_shared_node() {
+    let gang = |milliseconds, memory| {
+        let mut cluster =
+            Vec::from_iter(nodes(3).into_iter().map(|node| Node { small_lane: 64 << 20, ..node }));
+        let mut queues = Vec::from_iter((0..6).map(|fit| Queue { owner: fit, ..sized(fit, 600, 8, 24) }));
+        for (run, queue) in queues.iter_mut().enumerate() {
+            occupy(&mut cluster[run / 2..][..1], queue, 1 + run as u64, memory);
+        }
+        queues.push(Queue { owner: 3, since: 6, ..brief(9, 1, milliseconds) });
+        gangs(cluster, queues).remove(&9)
+    };
+    for (milliseconds, memory) in [(0, GIB), (3_000, GIB), (0, 2 * GIB)] {
+        assert_eq!(gang(milliseconds, memory), Some(vec![1]));
+    }
+    assert_eq!(gang(600_000, GIB), None);
+}
+
+#[test]
+fn a_place_among_each_nodes_runs_is_kept_for_a_gang_that_waits() {
+    let decide = |runs: [u64; 2]| {
+        let (mut cluster, mut gang) = (nodes(2), sized(0, 1, 2, 2));
+        gang.jobs[0].forced = Some(2);
+        for (node, runs) in cluster.iter_mut().zip(runs) {
+            node.runs.extend((1..=runs).map(|run| Tenant { run, owner: run, memory: 1 }));
+        }
+        starts(cluster, vec![gang, Queue { owner: 99, since: 20, ..brief(1, 1, 5) }])
+    };
+    assert_eq!([[16, 14], [16, 15], [15, 15]].map(decide), [vec![(1, 1)], vec![], vec![(0, 2)]]);
+}
