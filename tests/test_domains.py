@@ -85,6 +85,21 @@ def test_a_gang_that_has_lost_a_member_between_evaluations_gives_the_same_bits(t
         assert nodes_that_ordered(cluster) == [first]
 
 
+def test_a_gang_that_takes_in_newcomers_does_not_order_the_dataset_again(tmp_path, monkeypatch):
+    """The homes of its pieces move, and so may the node that makes what everyone needs."""
+    monkeypatch.setenv("CHOLLA_LOG", "info,openraft=off,node::datasets::members=debug")
+
+    def readings():
+        return sum(log.read_text().count("reading rows to order them") for log in tmp_path.glob("node-*.log"))
+
+    with Cluster(6, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(strip(140_000)))
+        first = cluster.evaluate(fit, MODEL, nodes=2)
+        at_first = readings()
+        assert [cluster.evaluate(fit, MODEL, nodes=nodes)["loglik"] for nodes in (3, 6)] == [first["loglik"]] * 2
+        assert readings() == at_first > 0
+
+
 # Each has its further parameters, its fields, and how many rows a site has.
 RICHER = {
     "known noise, anisotropy": ({"ratio": 0.6, "angle": 10}, {"noise": "noise", "covariance": "matern,anisotropic"}, 1),

@@ -35,6 +35,7 @@ impl Record for Piece {
     type Summary = Ordered;
     type Page = Rows;
     const LIFE: Life = Life::Form;
+    const SEEKS_PAGES: bool = true;
 
     fn home(&self) -> Home {
         Home::At { nth: self.nth, count: self.count }

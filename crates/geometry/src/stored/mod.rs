@@ -1,7 +1,7 @@
 //! The *stored form* of a large dataset: its rows in the order of a [`Hierarchy`](crate::Hierarchy), shared out over a gang.
 //!
 //! It is a set of [records](Record). Each is a pure function of the dataset, and is made at its [home](Home) when some node
-//! first asks for it. So no bit depends on the gang, and whatever is lost is made again from what it came from.
+//! first asks for it. So no bit depends on the gang, and whatever no member has any more is made again from what it came from.
 //!
 //! | Step | Where | What |
 //! |---|---|---|

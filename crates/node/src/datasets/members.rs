@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use geometry::Source;
 use geometry::stored::{Answers, Gang, Home, Section, Unreadable, Wanted};
@@ -17,7 +18,7 @@ use ledger::{Ledger, Run, RunId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use transport::Endpoint;
 
@@ -36,6 +37,8 @@ const PAUSE: Duration = Duration::from_millis(50);
 const FAN_OUT: usize = 4;
 /// A home is asked for this many records at once, or for one for each thread.
 const AT_ONCE: usize = 4;
+/// A copy of a record is sought among the first so many likely holders, and then among the rest of so many.
+const SOUGHT_AMONG: [usize; 2] = [8, 64];
 
 /// Asks a member of a run for some bytes of a record.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +46,8 @@ pub(super) struct Excerpt {
     pub run: RunId,
     pub wanted: Wanted,
     pub offset: usize,
+    /// Whether a member that lacks it should say so, and not make it.
+    pub is_sought: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +133,7 @@ impl Members {
 
 impl Gang for Members {
     fn read_part(&self, part: usize, read: &mut dyn FnMut(&dyn Source) -> bool) -> Result<(), Unreadable> {
+        tracing::debug!(part, "reading rows to order them");
         let _within = self.runtime.enter();
         let (me, unreadable) =
             (self.asking.endpoint.me(), |error: api::Error| Unreadable::Unavailable(error.message));
@@ -171,6 +177,11 @@ impl Gang for Members {
         let asked = AbortOnDropHandle::new(self.runtime.spawn(self.asking.clone().fetch_each(wanted)));
         Box::new(|| wait_for(&self.runtime, asked).map_err(|why| Unreadable::Unavailable(why.to_string()))?)
     }
+
+    fn seek(&self, wanted: &Wanted) -> Option<Section> {
+        let sought = self.runtime.spawn(self.asking.clone().seek(wanted.clone()));
+        wait_for(&self.runtime, AbortOnDropHandle::new(sought)).ok()?
+    }
 }
 
 impl Asking {
@@ -212,7 +223,7 @@ impl Asking {
     async fn fetch(self: Arc<Self>, wanted: Wanted) -> Result<Option<Section>, Unreadable> {
         let mut all = Vec::new();
         while let (run, Some(member)) = self.whom_to_ask(wanted.home)? {
-            let excerpt = Excerpt { run, wanted: wanted.clone(), offset: all.len() };
+            let excerpt = Excerpt { run, wanted: wanted.clone(), offset: all.len(), is_sought: false };
             let answer = tokio::select! {
                 answer = self.keep_asking(member, &excerpt) => answer,
                 never = self.keep_complaining(run, member) => match never {},
@@ -237,6 +248,37 @@ impl Asking {
             }
         }
         Ok(None)
+    }
+
+    async fn seek(self: Arc<Self>, wanted: Wanted) -> Option<Section> {
+        let me = self.endpoint.me().address;
+        let (run, holders) = self.with_run(|run| (run.run, likely_holders(run, wanted.home, me))).ok()?;
+        let (first, rest) = holders.split_at(SOUGHT_AMONG[0].min(holders.len()));
+        let excerpt = |offset| Excerpt { run, wanted: wanted.clone(), offset, is_sought: true };
+        for members in [first, rest] {
+            // An excerpt from beyond the end is empty, and so only tells who has it.
+            let mut offers = FuturesUnordered::new();
+            offers.extend(members.iter().map(|&member| self.offer(member, excerpt(usize::MAX))));
+            while let Some(offer) = offers.next().await {
+                let mut all = Vec::new();
+                while let Some(member) = offer
+                    && let Some(Answer::Piece { bytes, length, hash, rows }) =
+                        calls::ask(&self.endpoint, member, &excerpt(all.len()), TIMEOUT).await
+                {
+                    all.extend_from_slice(&bytes);
+                    if all.len() >= length {
+                        return Some(Section { bytes: all.into(), hash, rows }).filter(Section::is_sound);
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// The member, if it soon says that it has the record.
+    async fn offer(&self, member: SocketAddr, excerpt: Excerpt) -> Option<SocketAddr> {
+        let answer = timeout(TIMEOUT, calls::ask(&self.endpoint, member, &excerpt, TIMEOUT)).await;
+        matches!(answer, Ok(Some(Answer::Piece { .. }))).then_some(member)
     }
 
     /// The transport looks for a way round a cut link meanwhile.
@@ -272,6 +314,28 @@ impl Asking {
         let mut assignments = self.ledger.assignments();
         while assignments.changed().await.is_ok() && self.whom_to_ask(home).is_ok_and(|now| now == was) {}
     }
+}
+
+/// The other members that may have read a record with this home, the likeliest first.
+fn likely_holders(run: &Run, home: Home, me: SocketAddr) -> Vec<SocketAddr> {
+    let places = (0..run.gang.len()).filter(|&place| run.handovers.iter().all(|it| it.from != place));
+    let places = places.filter(|&place| run.gang[place].address != me).collect_vec();
+    let likely = match home {
+        // Its readers are those whose spans are near it.
+        Home::At { nth, count } => {
+            let middle = (2 * nth + 1) * run.width / (2 * count);
+            places
+                .into_iter()
+                .sorted_by_key(|place| place.abs_diff(middle))
+                .take(SOUGHT_AMONG[1])
+                .collect_vec()
+        }
+        // All but the newcomers have it, and those may have places side by side.
+        Home::Everyone => {
+            places.iter().copied().step_by(places.len().div_ceil(SOUGHT_AMONG[0]).max(1)).collect()
+        }
+    };
+    likely.into_iter().map(|place| run.gang[place].address).collect()
 }
 
 /// The member from which `me` gets a record with this home.

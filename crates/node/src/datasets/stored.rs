@@ -91,12 +91,13 @@ impl Uses {
         Subscription { own, uses: self.clone() }
     }
 
-    async fn answer(&self, Excerpt { run, wanted, offset }: Excerpt) -> Option<Answer> {
+    async fn answer(&self, Excerpt { run, wanted, offset, is_sought }: Excerpt) -> Option<Answer> {
         let own = self.0.subscribe().wait_for(|uses| uses.contains_key(&run)).await.ok()?[&run].clone();
         // The reader compares the hash of a long one, and begins again if that differs.
         let at_hand = || own.stored.store.at_hand(&wanted).filter(|it| offset > 0 || it.is_sound());
         let section = match at_hand() {
             Some(section) => section,
+            None if is_sought => return None,
             None => {
                 let making =
                     own.making.lock().entry(wanted.name.clone()).or_insert_with(|| own.make(&wanted)).clone();
