@@ -1,6 +1,7 @@
 """An analyst who asks for a tiny evaluation now and then is given a whole node, and leaves it idle. So three such
 analysts keep another's large evaluation on one node of four, and it takes over twice as long. The manual divides the
-nodes "between the analysts who can use them". A right program gives a large evaluation the nodes that others leave idle.
+nodes "between the analysts who can use them". A right program gives a large evaluation the nodes that others leave
+idle.
 """
 
 import tempfile
@@ -22,7 +23,10 @@ def dabble(view, nth):
         answers[nth] += view.evaluate(fit, point(0))["state"] == "saved"
 
 
-with tempfile.TemporaryDirectory() as folder, Cluster(NODES, Path(folder, "cluster"), flags=["--memory", "3GiB"]) as cluster:
+with (
+    tempfile.TemporaryDirectory() as folder,
+    Cluster(NODES, Path(folder, "cluster"), flags=["--memory", "3GiB"]) as cluster,
+):
     data = Path(folder, "large.csv")
     cholla("simulate", "--case", "cities", "--sites", 50_000, "--seed", 1, "--output", data)
     ann = analyst(cluster, "ann")

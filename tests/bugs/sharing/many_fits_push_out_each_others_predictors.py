@@ -14,7 +14,10 @@ from verdict import verdict
 
 FITS = 70
 
-with tempfile.TemporaryDirectory() as folder, Cluster(3, Path(folder, "cluster"), flags=["--memory", "3GiB"]) as cluster:
+with (
+    tempfile.TemporaryDirectory() as folder,
+    Cluster(3, Path(folder, "cluster"), flags=["--memory", "3GiB"]) as cluster,
+):
     data = Path(folder, "sites.csv")
     cholla("simulate", "--sites", 20_000, "--seed", 1, "--output", data)
     ann, bob = analyst(cluster, "ann"), analyst(cluster, "bob")
@@ -32,7 +35,9 @@ with tempfile.TemporaryDirectory() as folder, Cluster(3, Path(folder, "cluster")
 
 def told(evaluation):
     report = evaluation["report"]
-    return f"{evaluation['loglik']!r} with the predictors of {report['predictors_from']} in {report['task_seconds']:.2f} s"
+    return (
+        f"{evaluation['loglik']!r} with the predictors of {report['predictors_from']} in {report['task_seconds']:.2f} s"
+    )
 
 
 verdict(second["loglik"] != twin["loglik"], f"after another's {FITS} fits: {told(second)}; its twin: {told(twin)}")

@@ -43,4 +43,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster(NODES, Path(folder), flags
             stop.set()
     [it.result() for it in crowd]
 
-verdict(state == "queued", f"on {NODES} nodes it was {state} after {waited:.0f} s, in which {ANALYSTS} others got {passed} answers")
+verdict(
+    state == "queued",
+    f"on {NODES} nodes it was {state} after {waited:.0f} s, in which {ANALYSTS} others got {passed} answers",
+)
