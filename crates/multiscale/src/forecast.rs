@@ -51,6 +51,12 @@ const MOST_LONE_PAIRS: f64 = 565e6;
 const DERIVATIVE_BYTES: f64 = 400.0;
 /// What the stages' notes take, for each other node.
 const NOTE_SECONDS: f64 = 0.003;
+/// In a wide gang the busiest node has far more than its share, and hears from ever more others. So each node beyond the
+/// [`UNCROWDED`] delays the gang as long as these bytes would take. `bench/refit.py` fits it.
+const CROWDING_BYTES: f64 = 2.0e6;
+const UNCROWDED: f64 = 16.0;
+/// More sites than these even out between the nodes, and the delay falls in proportion.
+const CROWDED_SITES: f64 = 800e3;
 /// The rotations and the moments of the basis, and the audit's tables, for each site. A node has those of its own sites and
 /// round them.
 const BASIS_BYTES: f64 = 1_100.0;
@@ -185,4 +191,5 @@ fn seconds(
         / flops
         + (bytes_moved(shape, vectors, product) / nodes + WAITING_BYTES * doublings) / network
         + NOTE_SECONDS * (nodes - 1.0)
+        + CROWDING_BYTES * (nodes - UNCROWDED).max(0.0) * (CROWDED_SITES / n).min(1.0) / network
 }

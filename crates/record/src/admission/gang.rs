@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 
 use super::division::LIGHT_TO_A_NODE;
-use super::{Capacities, Cuts, Job, Node, Queue, Tenant, rates, shares};
+use super::{Capacities, Claim, Cuts, Job, Node, Queue, Tenant, moves, rates, shares};
 use crate::record::{Demand, FitId, MemberId, OwnerId, RunId};
 use crate::share_of;
 
@@ -56,6 +56,8 @@ pub struct Cluster<'a> {
     pub nodes: Vec<Node>,
     /// For each node, the fit and the owner that it is kept for, until that fit's next evaluation starts.
     kept: Vec<Option<(FitId, OwnerId)>>,
+    /// For each node, the fits that [keep it](moves::settle) for their next evaluations, whether or not they run now.
+    seated: Vec<Vec<FitId>>,
     /// For each node, those of its runs that use little of it.
     light: Vec<Light>,
     /// All the fits that have a last gang, and no run at present.
@@ -98,20 +100,21 @@ struct Reservation {
 }
 
 impl<'a> Cluster<'a> {
-    /// `kept` lists nodes, and the fit that each is kept for.
-    pub fn new<'q>(
-        nodes: Vec<Node>,
-        queues: impl Iterator<Item = &'q Queue>,
-        kept: impl Iterator<Item = (MemberId, &'q Queue)>,
-        cuts: &'a Cuts,
-    ) -> Self {
-        let kept = kept.map(|(node, queue)| (node, (queue.fit, queue.owner))).into_group_map();
-        let returning = kept.values().flatten().map(|&(fit, _)| fit).collect();
+    pub(super) fn new(nodes: Vec<Node>, claims: &[Claim], cuts: &'a Cuts) -> Self {
+        let heavy = claims.iter().filter(|claim| !claim.queue.want.is_light());
+        let seats =
+            heavy.flat_map(|claim| claim.seats.iter().map(move |&node| (node, claim))).into_group_map();
+        let resting = |node: &Node| seats.get(&node.peer.id).into_iter().flatten().filter(|it| it.held == 0);
+        let returning = nodes.iter().flat_map(resting).map(|claim| claim.queue.fit).collect();
         let of_node = |node: &Node| {
             let came_last = |&(fit, _): &(FitId, _)| node.last_tenant.is_some_and(|it| it.0 == fit);
-            kept.get(&node.peer.id)?.iter().copied().max_by_key(came_last)
+            resting(node).map(|claim| (claim.queue.fit, claim.queue.owner)).max_by_key(came_last)
         };
         let kept = nodes.iter().map(of_node).collect();
+        let seated =
+            |node: &Node| seats.get(&node.peer.id).into_iter().flatten().map(|it| it.queue.fit).collect();
+        let seated = nodes.iter().map(seated).collect();
+        let queues = claims.iter().map(|claim| &claim.queue);
         let running = queues.flat_map(|queue| queue.running.iter().map(move |it| (it.run, (&it.job, queue))));
         let running = BTreeMap::from_iter(running);
         let mut light = vec![Light::default(); nodes.len()];
@@ -122,6 +125,7 @@ impl<'a> Cluster<'a> {
         Self {
             nodes,
             kept,
+            seated,
             light,
             returning,
             cuts,
@@ -254,21 +258,35 @@ impl<'a> Cluster<'a> {
         gang.truncate(best?.1.0);
 
         if job.demand.takes_shares {
-            // A member keeps what it has worked out for its place in the gang, so places should not move.
-            gang.sort_unstable();
+            gang = self.in_places(&gang, job, queue);
         }
         let members = Vec::from_iter(gang.iter().map(|&i| &self.nodes[i]));
         let speeds = (rates::expected(&members, queue.dataset).into_iter().zip(&gang))
             .map(|(worker, &i)| worker * self.nodes[i].threads as f64 / (self.weight_of_runs(i) + 1) as f64);
         let room = gang.iter().map(|&i| room_on(i)).min()?;
-        let (shares, memory) = shares::divide(&job.demand, &Vec::from_iter(speeds), room);
+        let fresh = shares::divide(&job.demand, &Vec::from_iter(speeds), room);
+        let is_measured = members.iter().any(|node| node.rate.is_some_and(|it| it.dataset == queue.dataset));
+        let stayed = members.iter().zip(&queue.last_gang).filter(|(node, id)| node.peer.id == **id).count();
+        let is_same_gang = gang.len() == queue.last_gang.len() && 2 * stayed > gang.len();
+        let last =
+            is_same_gang.then(|| shares::keep(&job.demand, queue, is_measured.then_some(&fresh.0), room));
+        let (shares, memory) = last.flatten().unwrap_or(fresh);
         for &i in &gang {
             self.nodes[i].runs.push(Tenant { run: RunId::MAX, owner: queue.owner, memory });
             self.light[i].count(job, queue);
+            self.seated[i].extend((!queue.want.is_light()).then_some(queue.fit));
         }
         self.returning.remove(&queue.fit);
         self.kept.iter_mut().for_each(|kept| _ = kept.take_if(|(fit, _)| *fit == queue.fit));
         Some((gang.iter().map(|&i| self.nodes[i].peer.id).collect(), memory, shares))
+    }
+
+    /// A member keeps what it has worked out for its place in the gang, so places should not move.
+    fn in_places(&self, gang: &[usize], job: &Job, queue: &Queue) -> Vec<usize> {
+        let chosen = BTreeMap::from_iter(gang.iter().map(|&i| (self.nodes[i].peer.id, i)));
+        let has_had_places = queue.ended() > 0 || job.has_started;
+        let last = if has_had_places { &queue.last_gang[..] } else { &[] };
+        moves::in_places(last, &Vec::from_iter(chosen.keys().copied())).iter().map(|id| chosen[id]).collect()
     }
 
     /// Up to `width` of the `open` nodes that reach each other: the fastest first, and of those the warmest.
@@ -277,7 +295,9 @@ impl<'a> Cluster<'a> {
         open.sort_by_cached_key(|&i| {
             let node = &self.nodes[i];
             let cuts = self.cuts.iter().filter(|(a, b)| [a, b].contains(&&node.peer.address)).count();
-            let warmth = (last_gang.contains(&node.peer.id), node.datasets.contains(&queue.dataset));
+            // A node that another fit is about to give up is better than one that it keeps.
+            let seat = (self.seated[i].contains(&queue.fit), self.seated[i].is_empty());
+            let warmth = (seat, last_gang.contains(&node.peer.id), node.datasets.contains(&queue.dataset));
             // A lone node needs no links. In a gang, one badly connected node would shut out the rest.
             let cuts = if width > 1 { cuts } else { 0 };
             let would_wait =

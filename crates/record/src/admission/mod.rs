@@ -12,6 +12,8 @@
 //! | `roster` | what is refused, and what waits for members that have gone |
 //! | this one | whose turn it is, how wide its gang should be, and which young runs give nodes back |
 //! | `homes` | which nodes are kept for a fit that searches for its starting point |
+//! | `trials` | how wide a gang is useful to a fit, by what its last points took |
+//! | `moves` | which members a fit keeps from point to point, and in which places |
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
 //! | `turns` | which long runs may give their memory up to a short evaluation |
@@ -25,11 +27,15 @@ mod health;
 mod heirs;
 mod history;
 mod homes;
+mod moves;
 mod rates;
 mod roster;
 mod shares;
 #[cfg(test)]
+mod simulation;
+#[cfg(test)]
 mod tests;
+mod trials;
 mod turns;
 
 use std::cmp::Reverse;
@@ -56,6 +62,8 @@ use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
 const RECALL_FRACTION: u64 = 8;
 /// And only if that time is at least this many milliseconds. A shorter run is soon out of the way.
 const SHORTEST_RECALLED: u64 = 1_000;
+/// Fits that arrive within this many milliseconds of each other are one burst, and divide the nodes between their first points.
+const BURST: u64 = 2_000;
 /// An attempt that cuts have made start over so often gets as few nodes as can hold it. A lone node needs no links.
 const SPLITS_BEFORE_NARROWING: u8 = 4;
 
@@ -158,6 +166,8 @@ pub struct Queue {
     pub is_patient: bool,
     /// Where it ran last, or where it searches for its starting point.
     pub last_gang: Vec<MemberId>,
+    /// The shares of the work that those members had, unless they were equal.
+    pub last_shares: Vec<u16>,
     /// The members that a waiting evaluation has lost before, by its `seq`. It keeps away from them if it can.
     pub lost_before: Vec<(u64, MemberId)>,
 }
@@ -211,6 +221,11 @@ impl Job {
         Want::of(&self.demand, self.forced)
     }
 
+    /// About how long it takes on a gang, whose members wait for half of the time at its efficient width.
+    fn milliseconds_on(&self, width: usize) -> u64 {
+        self.demand.work / width as u64 + self.demand.work / self.want().efficient as u64
+    }
+
     /// A lone node takes all its work with it when it dies. So work that has had to start over gets a gang that can be repaired.
     /// Short work gets one only if that goes on, as it can on crowded nodes.
     fn narrowest_that_lasts(&self) -> usize {
@@ -227,7 +242,8 @@ impl Queue {
 
     fn without_evaluations(&self) -> Self {
         let (jobs, running, lost_before) = Default::default();
-        Self { jobs, running, lost_before, unfinished: 0, last_gang: self.last_gang.clone(), ..*self }
+        let (last_gang, last_shares) = (self.last_gang.clone(), self.last_shares.clone());
+        Self { jobs, running, lost_before, unfinished: 0, last_gang, last_shares, ..*self }
     }
 }
 
@@ -235,6 +251,8 @@ impl Queue {
 struct Claim {
     queue: Queue,
     share: Share,
+    /// The members of its last gang that it keeps within that.
+    seats: Vec<MemberId>,
     /// The nodes that its runs take.
     held: usize,
 }
@@ -247,20 +265,18 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
     if nodes.is_empty() {
         return Vec::new();
     }
-    let shares = divide(&nodes, &capacities, &queues);
-    let claim = |(queue, share): (Queue, Share)| Claim {
+    let mut shares = divide(&nodes, &capacities, &queues);
+    let seats = moves::settle(&mut shares, &queues, &nodes);
+    let claim = |((queue, share), seats): ((Queue, Share), _)| Claim {
         held: queue.running.iter().map(|it| it.width).sum(),
         queue,
         share,
+        seats,
     };
-    let mut claims = Vec::from_iter(queues.into_iter().zip(shares).map(claim));
+    let mut claims = Vec::from_iter(queues.into_iter().zip(shares).zip(seats).map(claim));
     let mut decisions = recall(&mut claims, &mut nodes, &capacities);
 
-    let resting = claims.iter().filter(|claim| claim.held == 0 && !claim.queue.want.is_light());
-    let kept = resting.flat_map(|Claim { queue, share, .. }| {
-        queue.last_gang.iter().take(share.of_fit).map(move |&node| (node, queue))
-    });
-    let mut cluster = Cluster::new(nodes, claims.iter().map(|claim| &claim.queue), kept, cuts);
+    let mut cluster = Cluster::new(nodes, &claims, cuts);
     let mut held_by = BTreeMap::<OwnerId, usize>::new();
     claims.iter().for_each(|claim| *held_by.entry(claim.queue.owner).or_default() += claim.held);
     claims.retain(|claim| !claim.queue.jobs.is_empty());
@@ -336,12 +352,15 @@ fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> 
         return Vec::new();
     }
     let mut recalled = BTreeSet::new();
-    for Claim { queue, share, held } in claims {
+    for Claim { queue, share, held, .. } in claims {
         for &Running { job, run, width, age } in &queue.running {
             let narrower = || capacities.widths(&job.demand).map_or(width, |it| it.roomy.max(share.of_fit));
             if job.forced.is_none() && width > share.of_fit && width > narrower() {
                 let milliseconds = job.demand.work / narrower() as u64;
-                if milliseconds >= SHORTEST_RECALLED && age < milliseconds / RECALL_FRACTION {
+                let is_young = milliseconds >= SHORTEST_RECALLED && age < milliseconds / RECALL_FRACTION;
+                // A wide first point begins by ordering its sites, so it has less to lose than its age suggests.
+                let is_of_burst = queue.submitted == 1 && width >= moves::WIDE;
+                if is_young || is_of_burst && age < BURST.min(job.milliseconds_on(width) / 2) {
                     recalled.insert(run);
                     queue.jobs.push_front(job);
                     *held -= width;
@@ -372,7 +391,9 @@ impl Claim {
         let without = cluster.shun(&demand, |node| node.is_sick || was_lost(node) && !would_be_alone);
         let capacities = without.as_ref().unwrap_or(roster.present);
         let Widths { narrowest, roomy, ample, widest } = capacities.widths(&demand)?;
-        let (share, useful) = (self.share.of_fit, job.want().useful);
+        let share = self.share.of_fit;
+        // A fit's only evaluation has all of its share, even where that keeps a gang that is a little wider than is useful.
+        let useful = job.want().useful.max(if self.queue.unfinished == 1 { share } else { 0 });
         let due = share.saturating_sub(self.held);
         // What is due is cut into equal lanes: one for each waiting evaluation, if they are then wide enough.
         let lane = ample.min(share).min(useful).max(roomy).max(job.narrowest_that_lasts());

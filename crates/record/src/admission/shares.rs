@@ -1,22 +1,22 @@
 //! Dividing an evaluation's work between the members of its gang, by their speeds.
 
 use super::gang::footprint;
+use super::{Queue, moves};
 use crate::record::Demand;
 
 /// Members whose speeds are all within this factor get equal shares. Smaller differences are mostly noise.
 const ALIKE: f64 = 1.2;
 /// No share is more than this many times the mean, as one heir must be able to take it over.
 const LARGEST: f64 = 2.5;
+/// A fit's first points measure its members, so they are divided afresh.
+const MEASURING: u64 = 3;
 /// The mean share.
 const MEAN: f64 = 1_000.0;
 
 /// Returns each member's share, or none if they are to be equal, and the bytes to set aside on each member. Those are
 /// for the largest share, which is kept small enough for the least `room` that a member has.
 pub fn divide(demand: &Demand, speeds: &[f64], room: u64) -> (Vec<u16>, u64) {
-    let even = footprint(demand, speeds.len());
-    let spread = even.saturating_sub(demand.bytes_per_node).max(1) as f64;
-    // As in a roomy gang, a tenth is left for small runs.
-    let largest = ((room / 10 * 9).saturating_sub(demand.bytes_per_node) as f64 / spread).min(LARGEST);
+    let (even, largest) = (footprint(demand, speeds.len()), largest(demand, speeds.len(), room));
     let (slowest, fastest) =
         speeds.iter().fold((f64::MAX, 0.0_f64), |(a, b), &speed| (a.min(speed), b.max(speed)));
     if !demand.takes_shares || fastest < ALIKE * slowest || largest <= 1.0 {
@@ -31,7 +31,42 @@ pub fn divide(demand: &Demand, speeds: &[f64], room: u64) -> (Vec<u16>, u64) {
         .unwrap_or(slowest);
     let mean = mean_below(cap);
     let shares = speeds.iter().map(|speed| (MEAN * speed.min(cap) / mean).ceil() as u16).collect();
-    (shares, even.max(demand.bytes_per_node + (spread * cap / mean) as u64))
+    (shares, bytes(demand, speeds.len(), cap / mean))
+}
+
+/// The same for a fit that is back on its last gang, if it keeps its last shares. Other shares would give the members other
+/// sites. So it does, unless they no longer fit, or the `fresh` ones are by measured rates and pay for the move.
+pub fn keep(demand: &Demand, queue: &Queue, fresh: Option<&Vec<u16>>, room: u64) -> Option<(Vec<u16>, u64)> {
+    let width = queue.last_gang.len();
+    let over_mean = |shares: &[u16]| {
+        let mean = shares.iter().map(|&share| f64::from(share)).sum::<f64>() / width as f64;
+        Vec::from_iter((0..width).map(|nth| shares.get(nth).map_or(1.0, |&share| f64::from(share) / mean)))
+    };
+    let last = over_mean(&queue.last_shares);
+    let overload = |fresh: &Vec<u16>| {
+        last.iter().zip(over_mean(fresh)).map(|(last, fresh)| last / fresh).fold(0.0, f64::max)
+    };
+    let pays = fresh.is_some_and(|fresh| moves::pays(overload(fresh) / ALIKE - 1.0, queue));
+    let most = last.iter().copied().fold(1.0, f64::max);
+    let fits = most <= largest(demand, width, room).max(1.0);
+    (demand.takes_shares && queue.ended() >= MEASURING && fits && !pays)
+        .then(|| (queue.last_shares.clone(), bytes(demand, width, most)))
+}
+
+/// The bytes on a member that grow with its share, if that is the mean.
+fn spread(demand: &Demand, width: usize) -> f64 {
+    footprint(demand, width).saturating_sub(demand.bytes_per_node).max(1) as f64
+}
+
+/// The largest share that fits, over the mean. As in a roomy gang, a tenth of the `room` is left for small runs.
+fn largest(demand: &Demand, width: usize, room: u64) -> f64 {
+    ((room / 10 * 9).saturating_sub(demand.bytes_per_node) as f64 / spread(demand, width)).min(LARGEST)
+}
+
+/// On a member whose share is this many times the mean.
+fn bytes(demand: &Demand, width: usize, share: f64) -> u64 {
+    let even = footprint(demand, width);
+    if share <= 1.0 { even } else { even.max(demand.bytes_per_node + (spread(demand, width) * share) as u64) }
 }
 
 #[cfg(test)]

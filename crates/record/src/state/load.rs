@@ -89,7 +89,10 @@ impl State {
             .flat_map(|(seq, loss)| {
                 self.members().filter(|member| loss.is(member)).map(move |member| (seq, member.peer.id))
             });
+        let latest = backlog.running.values().max().map(|run| &self.runs[run]);
         Queue {
+            last_gang: latest.map(|underway| underway.places()).unwrap_or_default(),
+            last_shares: latest.map(|underway| underway.shares.to_vec()).unwrap_or_default(),
             lost_before: lost_before.collect(),
             jobs: jobs.into(),
             running,

@@ -67,7 +67,7 @@ pub struct Underway {
     /// It was under way when the quorum went away, so its losses are not counted.
     pub pardoned: bool,
     #[serde(default)]
-    shares: Arc<[u16]>,
+    pub shares: Arc<[u16]>,
     /// Its pardoned losses show in its evaluation's report. Those in older logs do not.
     #[serde(default)]
     pub shows_pardoned: bool,
@@ -88,6 +88,18 @@ impl Underway {
     /// How many members it began with.
     pub fn width(&self) -> usize {
         self.gang.len() - self.joined
+    }
+
+    /// The member in each of those places. One that has joined as an heir stands in the place that it inherited.
+    pub fn places(&self) -> Vec<MemberId> {
+        let mut places = Vec::from_iter(0..self.width());
+        for Handover { from, heirs } in self.handovers.iter() {
+            let joiner = heirs.first().filter(|heir| **heir >= self.width() && !places.contains(heir));
+            if let Some((&joiner, place)) = joiner.zip(places.iter().position(|place| place == from)) {
+                places[place] = joiner;
+            }
+        }
+        places.into_iter().map(|place| self.gang[place].id).collect()
     }
 }
 
