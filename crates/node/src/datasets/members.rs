@@ -39,6 +39,8 @@ const FAN_OUT: usize = 4;
 const AT_ONCE: usize = 4;
 /// A copy of a record is sought among the first so many likely holders, and then among the rest of so many.
 const SOUGHT_AMONG: [usize; 2] = [8, 64];
+/// The wait for each. A first contact can take seconds, and ordering the sites again takes longer.
+const SOUGHT_FOR: Duration = Duration::from_secs(10);
 
 /// Asks a member of a run for some bytes of a record.
 #[derive(Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub(super) struct Excerpt {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
     NotYet,
+    /// It was only sought, and is not here.
+    Lacking,
     Failed(Unreadable),
     /// At most [`calls::CHUNK`] of the bytes, with what is to be said of them all.
     Piece {
@@ -230,7 +234,7 @@ impl Asking {
                 () = self.moves(wanted.home, (run, Some(member))) => Answer::NotYet,
             };
             match answer {
-                Answer::NotYet => {}
+                Answer::NotYet | Answer::Lacking => {}
                 // This node is about to hear where that member's homes have gone.
                 Answer::Failed(Unreadable::Withdrawn) => sleep(PAUSE).await,
                 Answer::Failed(why) => return Err(why),
@@ -275,10 +279,23 @@ impl Asking {
         None
     }
 
-    /// The member, if it soon says that it has the record.
+    /// The member, if it says that it has the record before it leaves the run. It answers only once it has heard of that.
     async fn offer(&self, member: SocketAddr, excerpt: Excerpt) -> Option<SocketAddr> {
-        let answer = timeout(TIMEOUT, calls::ask(&self.endpoint, member, &excerpt, TIMEOUT)).await;
-        matches!(answer, Ok(Some(Answer::Piece { .. }))).then_some(member)
+        let answer = async {
+            loop {
+                match self.keep_asking(member, &excerpt).await {
+                    Answer::NotYet => {}
+                    answer => return matches!(answer, Answer::Piece { .. }),
+                }
+            }
+        };
+        let is_in =
+            |run: &Run| run.run == excerpt.run && run.survivors().iter().any(|it| it.address == member);
+        let mut assignments = self.ledger.assignments();
+        tokio::select! {
+            has_it = timeout(SOUGHT_FOR, answer) => has_it.ok()?.then_some(member),
+            _ = assignments.wait_for(|now| !now.runs.iter().any(is_in)) => None,
+        }
     }
 
     /// The transport looks for a way round a cut link meanwhile.

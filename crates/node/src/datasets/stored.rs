@@ -97,7 +97,7 @@ impl Uses {
         let at_hand = || own.stored.store.at_hand(&wanted).filter(|it| offset > 0 || it.is_sound());
         let section = match at_hand() {
             Some(section) => section,
-            None if is_sought => return None,
+            None if is_sought => return Some(Answer::Lacking),
             None => {
                 let making =
                     own.making.lock().entry(wanted.name.clone()).or_insert_with(|| own.make(&wanted)).clone();
