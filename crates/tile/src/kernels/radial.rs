@@ -61,11 +61,13 @@ pub struct Facing {
 }
 
 type Coefficients = Aligned<[[[f64; 2]; POWERS]; ORDER]>;
+/// Likewise, with a spare row that the recurrence reads and does not use.
+type Laplacians = Aligned<[[[f64; 2]; POWERS]; ORDER + 1]>;
 
 /// The room to expand a radial function in. Each expansion writes all that it reads, so no fault outlives one.
 pub struct Radial {
     /// By derivative and by power of the Laplacian, each twice over. The recurrence over `m` takes them into the second.
-    laplacians: Box<[Coefficients; 2]>,
+    laplacians: Box<[Laplacians; 2]>,
     /// By the two `m` and the sum of the `k`: that of the real parts, and minus that of the imaginary parts.
     coefficients: Vec<Coefficients>,
     /// The turned moments of up to two quads of rows, and their local expansion about the other cell.
@@ -77,10 +79,9 @@ pub struct Radial {
 
 impl Default for Radial {
     fn default() -> Self {
-        let zeros = Aligned([[[0.0; 2]; POWERS]; ORDER]);
         Self {
-            laplacians: Box::new([zeros; 2]),
-            coefficients: vec![zeros; ORDER],
+            laplacians: Box::new([Aligned([[[0.0; 2]; POWERS]; ORDER + 1]); 2]),
+            coefficients: vec![Aligned([[[0.0; 2]; POWERS]; ORDER]); ORDER],
             sums: Box::new(Aligned([[[[0.0; 2 * QUAD]; 2]; TERMS]; 2])),
             turns: Box::default(),
             summed: Vec::new(),
@@ -194,44 +195,56 @@ fn laplacian(n: usize, curvature: f64) -> [f64; 2] {
 
 /// The powers of a complex factor.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct Turn {
-    /// By `m`: the real part twice, and then the imaginary part with both signs.
-    powers: [[f64; 4]; ORDER],
-    /// By `k`, those of its squared size.
+    /// By `m`.
+    powers: [[f64; 2]; ORDER],
+    /// By `k`, the powers of its squared size.
     squares: [f64; ORDER / 2],
 }
 
 impl Turn {
     /// Times a `factor`. A term with `m = 0` is its own conjugate, so it counts half.
     #[inline(always)]
-    fn set(&mut self, base @ [re, im]: [f64; 2], factor: f64) {
-        let mut powers = [base; ORDER];
-        unroll!(m in [2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
-            let ([a, b], [c, d]) = (powers[m / 2], powers[m - m / 2]);
-            powers[m] = [a * c - b * d, a * d + b * c];
-        });
-        powers[0] = [0.5, 0.0];
-        for (to, [re, im]) in self.powers.iter_mut().zip(powers) {
-            *to = [factor * re, factor * re, -factor * im, factor * im];
+    fn set<I: Isa>(&mut self, _: I, base @ [a, b]: [f64; 2], factor: f64) {
+        let times = |[a, b]: [f64; 2], [c, d]: [f64; 2]| [a * c - b * d, a * d + b * c];
+        let second = times(base, base);
+        let (fourth, lanes) = (times(second, second), I::Double::LANES);
+        let eighth = times(fourth, fourth);
+        let lowest = [[1.0, 0.0], base, second, times(second, base)];
+        for first in (0..2 * QUAD).step_by(lanes) {
+            // SAFETY: the first argument proves the features, and vectors divide four powers.
+            unsafe {
+                let low =
+                    I::Double::load(lowest.as_ptr().cast::<f64>().add(first)).mul(I::Double::splat(factor));
+                let next = low.times(fourth);
+                let all =
+                    [low, next, low.times(eighth), next.times(eighth), low.times(times(eighth, eighth))];
+                for (nth, powers) in all.into_iter().enumerate() {
+                    powers.store(self.powers.as_mut_ptr().cast::<f64>().add(2 * QUAD * nth + first));
+                }
+            }
         }
-        (self.squares[0], self.squares[1]) = (1.0, re * re + im * im);
+        self.powers[0][0] = factor / 2.0;
+        (self.squares[0], self.squares[1]) = (1.0, a * a + b * b);
         unroll!(k in [2 3 4 5 6 7 8 9] {
             self.squares[k] = self.squares[k / 2] * self.squares[k - k / 2];
         });
     }
 
+    /// To a term with these exponents.
+    ///
     /// # Safety
-    /// The CPU has the features of `V`, and the term is below [`TERMS`].
+    /// The CPU has the features of `V`.
     #[inline(always)]
-    unsafe fn apply<V: Complexes, const W: usize>(&self, term: usize, mut to: [V; W]) -> [V; W] {
-        // SAFETY: the caller vouches for both, and no exponent of such a term is beyond the powers.
+    unsafe fn apply<V: Complexes, const W: usize>(&self, [m, k]: [usize; 2], mut to: [V; W]) -> [V; W] {
+        // SAFETY: the caller vouches for the features.
         unsafe {
-            let [m, k] = *EXPONENTS.get_unchecked(term);
-            let (power, square) =
-                (self.powers.get_unchecked(m).as_ptr(), V::splat(*self.squares.get_unchecked(k)));
-            let (real, imaginary) = (V::splat_pair(power), V::splat_pair(power.add(2)));
             for to in &mut to {
-                *to = to.mul_add(real, to.swapped().mul(imaginary)).mul(square);
+                *to = to.times(self.powers[m]);
+                if k > 0 {
+                    *to = to.mul(V::splat(self.squares[k]));
+                }
             }
             to
         }
@@ -251,52 +264,59 @@ impl Job for Expanding<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(mut self, isa: I) {
+        self.write_laplacians(isa);
+        self.room.turns[0].set(isa, self.facing.turns[0], 2.0);
+        self.room.turns[1].set(isa, self.facing.turns[1], 1.0);
         self.write_coefficients(isa);
-        self.room.turns[0].set(self.facing.turns[0], 2.0);
-        self.room.turns[1].set(self.facing.turns[1], 1.0);
-        let (mask, lanes) = (self.mask, I::Double::LANES);
+        let mask = self.mask;
         let mut rows = (0..QUADS_IN_PANEL).filter(|r| mask >> r & 0x1111 != 0);
-        // Two vectors at a time load each coefficient, and each moment of the columns, half as often.
         while let Some(r) = rows.next() {
-            if lanes < 2 * QUAD {
-                for lane in (0..2 * QUAD).step_by(2 * lanes) {
-                    self.write_vectors::<I, 2, 6, 1>(isa, [(r, lane), (r, lane + lanes)]);
-                }
-            } else if let Some(next) = rows.next() {
-                self.write_vectors::<I, 2, GROUP, 2>(isa, [(r, 0), (next, 0)]);
-            } else {
-                self.write_vectors::<I, 1, GROUP, 2>(isa, [(r, 0)]);
+            // Two quads at a time load each coefficient half as often.
+            let next = if I::Double::LANES == 2 * QUAD { rows.next() } else { None };
+            match (I::Double::LANES, next) {
+                (2, _) => self.translate::<I, 4, 6>(isa, [r; 2]),
+                (4, _) => self.translate::<I, 2, 6>(isa, [r; 2]),
+                (_, Some(next)) => self.translate::<I, 2, GROUP>(isa, [r, next]),
+                (_, None) => self.translate::<I, 1, GROUP>(isa, [r; 2]),
+            }
+            let count = 1 + usize::from(next.is_some());
+            for (nth, r) in [r].into_iter().chain(next).enumerate() {
+                self.write_row(isa, r, [nth, count]);
             }
         }
     }
 }
 
+/// Every sum runs from the highest degree down, so that the largest terms are rounded least. The loops are a dozen steps long,
+/// and would spend half their instructions on indices. So they are unrolled, and left at the order.
 impl Expanding<'_> {
-    /// Writes the rows of `W` vectors, each given by its quad and its first lane. `G` terms are translated together, and the last
-    /// sum has `S` strands. Every sum runs from the highest degree down, so that the largest terms are rounded least.
+    /// Writes the local expansion of the quads of `rows` that fill `W` vectors. `G` terms are translated together.
     #[inline(always)]
-    fn write_vectors<I: Isa, const W: usize, const G: usize, const S: usize>(
-        &mut self,
-        _: I,
-        vectors: [(usize, usize); W],
-    ) {
+    fn translate<I: Isa, const W: usize, const G: usize>(&mut self, _: I, rows: [usize; 2]) {
         let (Radial { coefficients, sums, turns, .. }, order) = (&mut *self.room, self.facing.order);
         let (terms, [turned, local]) =
             (Radial::terms(order), sums.0.each_mut().map(|it| it.as_mut_ptr().cast::<[I::Double; W]>()));
-        let (mut given, mut columns) = ([std::ptr::null::<f64>(); W], 0);
-        for (given, (r, lane)) in given.iter_mut().zip(vectors) {
-            (*given, columns) =
-                (self.moments[0][r].as_flattened()[lane..].as_ptr(), columns | self.mask >> r);
+        let mut given = [std::ptr::null::<f64>(); W];
+        for (nth, given) in given.iter_mut().enumerate() {
+            let lane = nth * I::Double::LANES;
+            *given = self.moments[0][rows[lane / (2 * QUAD)]].as_flattened()[lane % (2 * QUAD)..].as_ptr();
         }
         // SAFETY: the argument proves the features, vectors divide a term, and the order was checked. The sums are aligned, and have room
-        // for two vectors of each term.
+        // for two quads of each term.
         unsafe {
-            for term in 0..terms {
-                let mut moments = [I::Double::zero(); W];
-                for (moment, given) in moments.iter_mut().zip(given) {
-                    *moment = I::Double::load(given.add(2 * QUAD * term));
-                }
-                turned.add(term).write(turns[0].apply(term, moments));
+            'all: {
+                unroll!(degree in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                    if degree >= order {
+                        break 'all;
+                    }
+                    for k in 0..degree / 2 + 1 {
+                        let (term, mut moments) = (Radial::terms(degree) + k, [I::Double::zero(); W]);
+                        for (moment, given) in moments.iter_mut().zip(given) {
+                            *moment = I::Double::load(given.add(2 * QUAD * term));
+                        }
+                        turned.add(term).write(turns[0].apply([degree - 2 * k, k], moments));
+                    }
+                });
             }
             let translation = Translation {
                 order,
@@ -309,66 +329,144 @@ impl Expanding<'_> {
                 ($($nth:literal)*) => {'all: {$(if $nth * G < terms.min(TERMS) { translation.group::<G, $nth>() } else { break 'all })*}};
             }
             groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18);
-            for c in (0..QUADS_IN_PANEL).filter(|c| columns >> (c * QUADS_IN_PANEL) & 1 != 0) {
-                let products = evaluate::<_, W, S>(local, &self.moments[1][c][..terms]);
-                for (products, (r, lane)) in products.iter().zip(vectors) {
-                    for (column, product) in self.quads[c * QUADS_IN_PANEL + r].iter_mut().zip(products) {
-                        let mut parts = [[0.0; 2]; QUAD];
-                        product.store(parts.as_mut_ptr().cast());
-                        for (entry, [re, im]) in
-                            column[lane / 2..][..I::Double::LANES / 2].iter_mut().zip(parts)
-                        {
-                            *entry = re - im;
-                        }
+        }
+    }
+
+    /// Writes the wanted quads of row `r`, which is the `nth` of the `count` in the local expansion.
+    #[inline(always)]
+    fn write_row<I: Isa>(&mut self, isa: I, r: usize, place: [usize; 2]) {
+        let (mut wanted, mut columns, mut count) = (self.mask >> r & 0x1111, [0; QUADS_IN_PANEL], 0);
+        while wanted != 0 {
+            columns[count % QUADS_IN_PANEL] = wanted.trailing_zeros() as usize / QUADS_IN_PANEL;
+            (wanted, count) = (wanted & (wanted - 1), count + 1);
+        }
+        let ([a, b, c, d], lanes) = (columns, I::Double::LANES);
+        if lanes < 2 * QUAD {
+            for &c in &columns[..count] {
+                for lane in (0..2 * QUAD).step_by(2 * lanes) {
+                    self.evaluate(isa, r, place, [(c, lane), (c, lane + lanes)]);
+                }
+            }
+            return;
+        }
+        match count {
+            1 => self.evaluate(isa, r, place, [(a, 0)]),
+            2 => self.evaluate(isa, r, place, [(a, 0), (b, 0)]),
+            3 => self.evaluate(isa, r, place, [(a, 0), (b, 0), (c, 0)]),
+            _ => self.evaluate(isa, r, place, [(a, 0), (b, 0), (c, 0), (d, 0)]),
+        }
+    }
+
+    /// The same for some vectors of the columns' moments, each given by its quad and its first lane.
+    #[inline(always)]
+    fn evaluate<I: Isa, const C: usize>(
+        &mut self,
+        _: I,
+        r: usize,
+        [nth, count]: [usize; 2],
+        columns: [(usize, usize); C],
+    ) {
+        let (mut term, mut given) = (Radial::terms(self.facing.order), [std::ptr::null::<f64>(); C]);
+        for (given, (c, lane)) in given.iter_mut().zip(columns) {
+            *given = self.moments[1][c].as_flattened()[lane..].as_ptr();
+        }
+        // SAFETY: the argument proves the features. The order was checked, and each term has `count` quads in the local expansion.
+        unsafe {
+            let mut local = self.room.sums.0[1].as_ptr().cast::<Four>().add(term * count + nth);
+            let mut sums = [[I::Double::zero(); QUAD]; C];
+            while term > 0 {
+                (term, local) = (term - 1, local.sub(count));
+                let mut moments = [I::Double::zero(); C];
+                for (moment, given) in moments.iter_mut().zip(given) {
+                    *moment = I::Double::load(given.add(2 * QUAD * term));
+                }
+                unroll!(v in [0 1 2 3] {
+                    let factor = I::Double::splat_pair(local.cast::<f64>().add(2 * v));
+                    for (sums, moment) in sums.iter_mut().zip(&moments) {
+                        sums[v] = moment.mul_add(factor, sums[v]);
                     }
+                });
+            }
+            for (sums, (c, lane)) in sums.iter().zip(columns) {
+                let mut halves = [[[0.0; 2]; QUAD]; 2];
+                sums[0].differences(sums[1]).store(halves[0].as_mut_ptr().cast());
+                sums[2].differences(sums[3]).store(halves[1].as_mut_ptr().cast());
+                let quad = &mut self.quads[c * QUADS_IN_PANEL + r][lane / 2..];
+                for v in 0..I::Double::LANES / 2 {
+                    quad[v] = bytemuck::cast([halves[0][v], halves[1][v]]);
                 }
             }
         }
     }
 
+    /// Writes the derivatives of each power of the Laplacian.
     #[inline(always)]
-    #[allow(clippy::needless_range_loop, reason = "the indices are those of the formula")]
+    fn write_laplacians<I: Isa>(&mut self, _: I) {
+        let (Aligned(table), &Facing { order, curvature, ref derivatives, .. }) =
+            (&mut self.room.laplacians[0], self.facing);
+        let Aligned([own, next]) = &mut Aligned([[0.0; ORDER + 4]; 2]);
+        for n in 0..ORDER {
+            (table[n][0], [own[n], next[n]]) = ([derivatives[n]; 2], laplacian(n, curvature));
+        }
+        // Or the compiler would keep the factors in registers, and spill them.
+        let (own, next) = std::hint::black_box((&*own, &*next));
+        'powers: for power in 1..order.div_ceil(2).min(POWERS) {
+            // SAFETY: the argument proves the features.
+            unsafe {
+                let lane = |number| I::Lane::splat(number);
+                let [mut first, mut second] = [lane(table[0][power - 1][0]), lane(table[1][power - 1][0])];
+                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17] {
+                    if n >= order - 2 * power {
+                        continue 'powers;
+                    }
+                    let third = lane(table[n + 2][power - 1][0]);
+                    table[n][power] = [first.mul_add(lane(own[n]), second.mul_add(lane(next[n]), third)).sum(); 2];
+                    (first, second) = (second, third);
+                });
+                let _ = (first, second);
+            }
+        }
+    }
+
+    /// The first lane of a pair is for two terms as they are, and the second for one of them with the other's conjugate.
+    #[inline(always)]
     fn write_coefficients<I: Isa>(&mut self, _: I) {
         let (Radial { laplacians, coefficients, .. }, &Facing { order, curvature, .. }) =
             (&mut *self.room, self.facing);
-        let (Aligned(table), Aligned([row, own, next])) =
-            (&mut laplacians[0], &mut Aligned([[0.0; ORDER + 4]; 3]));
-        for n in 0..ORDER {
-            (row[n], [own[n], next[n]]) = (self.facing.derivatives[n], laplacian(n, curvature));
+        // By the difference of the two `m`.
+        let Aligned(factors) = &mut Aligned([[0.0; 2]; ORDER]);
+        for (apart, factors) in factors.iter_mut().enumerate() {
+            *factors = [-curvature * apart as f64, 1.0 * apart as f64];
         }
-        for power in 0..order.div_ceil(2).min(POWERS) {
-            let [mut first, mut second] = [row[0], row[1]];
-            for n in 0..(order - 2 * power).min(ORDER) {
-                let third = row[n + 2];
-                (table[n][power], row[n]) = ([first; 2], (third + next[n] * second) + own[n] * first);
-                (first, second) = (second, third);
-                // Or the compiler would gather and scatter.
-                std::hint::black_box(());
-            }
-        }
-        // The first lane of a pair is for two terms as they are, and the second for one of them with the other's conjugate.
+        let (factors, table) = (std::hint::black_box(&*factors), coefficients.as_mut_ptr().cast::<f64>());
         for first in (0..order).step_by(I::Double::LANES) {
-            let (left, table) = (order - first, coefficients.as_mut_ptr().cast::<f64>());
-            // SAFETY: the argument proves the features, vectors divide the powers, and no index reaches the order.
+            // SAFETY: the argument proves the features, and vectors divide the powers. No index is above the order, and only one of
+            // the Laplacians reaches it.
             unsafe {
-                let [step, signs] = [[-curvature, 1.0], [1.0, -1.0]];
-                let (step, signs) =
-                    (I::Double::splat_pair(step.as_ptr()), I::Double::splat_pair(signs.as_ptr()));
-                let (mut given, rows) = (
-                    laplacians[0].0.as_ptr().cast::<f64>().add(first),
-                    laplacians[1].0.as_mut_ptr().cast::<f64>(),
-                );
+                let (signs, left) = (I::Double::splat_pair([1.0, -1.0].as_ptr()), order - first);
+                let mut given = laplacians[0].0.as_ptr().cast::<f64>().add(first);
+                let mut rows = laplacians[1].0.as_mut_ptr().cast::<f64>();
                 for b in 0..left.div_ceil(2) {
-                    let (mut next, mut apart) = (I::Double::zero(), (left - 2 * b) as f64);
-                    for a in (b..left - b).rev() {
-                        let own = I::Double::load(given.add(2 * POWERS * a));
-                        let both = own.mul_add(signs, own.swapped());
-                        both.store(table.add(2 * POWERS * (a * ORDER + b) + first));
-                        both.store(table.add(2 * POWERS * (b * ORDER + a) + first));
-                        apart -= 1.0;
-                        own.mul_add(step.mul(I::Double::splat(apart)), next).store(rows.add(2 * POWERS * a));
-                        next = own;
+                    let (corner, mut own) =
+                        (table.add(2 * POWERS * (ORDER + 1) * b + first), I::Double::load(given));
+                    'row: {
+                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                            if apart >= left - 2 * b {
+                                break 'row;
+                            }
+                            let next = I::Double::load(given.add(2 * POWERS * (apart + 1)));
+                            let both = own.mul_add(signs, own.swapped());
+                            both.store(corner.add(2 * POWERS * apart));
+                            if apart > 0 {
+                                both.store(corner.add(2 * POWERS * ORDER * apart));
+                                let factors = I::Double::splat_pair(factors[apart].as_ptr());
+                                own.mul_add(factors, next).store(rows.add(2 * POWERS * apart));
+                            }
+                            own = next;
+                        });
+                        let _ = own;
                     }
+                    rows = rows.add(2 * POWERS);
                     given = rows;
                 }
             }
@@ -419,49 +517,9 @@ impl<V: Complexes, const W: usize> Translation<'_, V, W> {
             });
             unroll!(nth in [0 1 2 3 4 5 6 7] {
                 if exists(nth) {
-                    self.to.add(G * NTH + nth).write(self.turn.apply(G * NTH + nth, sums[nth]));
+                    self.to.add(G * NTH + nth).write(self.turn.apply(exponents(nth), sums[nth]));
                 }
             });
         }
-    }
-}
-
-/// The products of a local expansion's terms with the `moments` of each of four variables, summed in `S` strands.
-///
-/// # Safety
-/// The CPU has the features of `V`, and the expansion has as many terms.
-#[inline(always)]
-unsafe fn evaluate<V: Complexes, const W: usize, const S: usize>(
-    local: *const [V; W],
-    moments: &[Four],
-) -> [[V; QUAD]; W] {
-    // SAFETY: the caller vouches for both.
-    unsafe {
-        let ([mut even, mut odd], mut term) = ([[[V::zero(); QUAD]; W]; 2], moments.len());
-        macro_rules! add_next {
-            ($sums:ident) => {
-                term -= 1;
-                let (local, moments) = (local.add(term).read(), moments.as_ptr().add(term).cast::<f64>());
-                unroll!(v in [0 1 2 3] {
-                    let moment = V::splat_pair(moments.add(2 * v));
-                    for (sums, local) in $sums.iter_mut().zip(&local) {
-                        sums[v] = local.mul_add(moment, sums[v]);
-                    }
-                });
-            };
-        }
-        if !term.is_multiple_of(S) {
-            add_next!(even);
-        }
-        while term > 0 {
-            if S == 2 {
-                add_next!(odd);
-            }
-            add_next!(even);
-        }
-        for (even, odd) in even.as_flattened_mut().iter_mut().zip(odd.as_flattened()).filter(|_| S == 2) {
-            *even = odd.mul_add(V::splat(1.0), *even);
-        }
-        even
     }
 }

@@ -43,6 +43,10 @@ pub(super) trait Complexes: Solving<Word = f64> {
     unsafe fn splat_pair(from: *const f64) -> Self;
     /// Exchanges the two lanes of each pair.
     unsafe fn swapped(self) -> Self;
+    /// Each number times another.
+    unsafe fn times(self, factor: [f64; 2]) -> Self;
+    /// In each pair, the first lane less the second: of this vector, and then of the other.
+    unsafe fn differences(self, other: Self) -> Self;
 }
 
 impl Complexes for [f64; 2] {
@@ -55,6 +59,16 @@ impl Complexes for [f64; 2] {
     #[inline(always)]
     unsafe fn swapped(self) -> Self {
         [self[1], self[0]]
+    }
+
+    #[inline(always)]
+    unsafe fn times(self, [re, im]: [f64; 2]) -> Self {
+        [self[0] * re - self[1] * im, self[1] * re + self[0] * im]
+    }
+
+    #[inline(always)]
+    unsafe fn differences(self, other: Self) -> Self {
+        [self[0] - self[1], other[0] - other[1]]
     }
 }
 

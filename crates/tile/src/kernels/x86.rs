@@ -165,6 +165,10 @@ impl Complexes for __m256d {
     methods! {
         fn splat_pair(from: *const f64) -> Self { _mm256_broadcast_pd(&_mm_loadu_pd(from)) }
         fn swapped(self) -> Self { _mm256_permute_pd::<0b0101>(self) }
+        fn times(self, factor: [f64; 2]) -> Self {
+            _mm256_fmaddsub_pd(self, Self::splat(factor[0]), self.swapped().mul(Self::splat(factor[1])))
+        }
+        fn differences(self, other: Self) -> Self { _mm256_hsub_pd(self, other) }
     }
 }
 
@@ -172,6 +176,12 @@ impl Complexes for __m512d {
     methods! {
         fn splat_pair(from: *const f64) -> Self { _mm512_broadcast_f64x2(_mm_loadu_pd(from)) }
         fn swapped(self) -> Self { _mm512_permute_pd::<0b0101_0101>(self) }
+        fn times(self, factor: [f64; 2]) -> Self {
+            _mm512_fmaddsub_pd(self, Self::splat(factor[0]), self.swapped().mul(Self::splat(factor[1])))
+        }
+        fn differences(self, other: Self) -> Self {
+            _mm512_sub_pd(_mm512_unpacklo_pd(self, other), _mm512_unpackhi_pd(self, other))
+        }
     }
 }
 
