@@ -13,9 +13,12 @@ fn numbers(count: usize, seed: usize) -> Vec<f64> {
 #[test]
 fn a_product_of_any_shape_is_added() {
     for_each_family(|| {
-        for (rows, width, depth, is_transposed) in
-            iproduct!(0..19, (1..35).chain([64, 96]), [0, 1, 7], [false, true])
-        {
+        for (rows, width, depth, is_transposed) in iproduct!(
+            (0..19).chain([24, 25, 55]),
+            (1..35).chain([40, 45, 48, 56, 64, 96]),
+            [0, 1, 7],
+            [false, true]
+        ) {
             let (a, b, before) =
                 (numbers(rows * depth, 1), numbers(depth * width, 2), numbers(rows * width, 3));
             let strided = if is_transposed {
