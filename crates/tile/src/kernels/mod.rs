@@ -32,6 +32,7 @@ mod simd;
 pub(crate) mod single_solve;
 pub(crate) mod slots;
 pub(crate) mod squares;
+pub mod taylor;
 pub(crate) mod trace;
 pub(crate) mod triangular;
 pub(crate) mod turning;

@@ -113,7 +113,7 @@ impl<const IS_PRECISE: bool> Turning<'_, IS_PRECISE> {
 
 /// Two lanes whose multiply-add is fused on any CPU.
 #[derive(Clone, Copy)]
-struct Fused([f64; 2]);
+pub(super) struct Fused([f64; 2]);
 
 impl Vector for Fused {
     type Word = f64;

@@ -12,7 +12,7 @@ use super::chart::{Centre, Surface};
 use crate::{Cuboid, Multipole};
 
 /// The sizes of the coordinates are measured up to the power below this.
-pub(super) const DEGREES: usize = 24;
+pub(super) const DEGREES: usize = tile::taylor::DEGREES;
 /// From this degree on, a term's norm over the variables may count for as little as half of that over the sites.
 pub(super) const FIRST_MEASURED: usize = 4;
 /// On the sphere a cell is expanded only if no coordinate is larger. That is 41 degrees from its centre.

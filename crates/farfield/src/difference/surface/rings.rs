@@ -5,7 +5,7 @@ use std::f64::consts::PI;
 use std::num::Wrapping;
 
 use covariance::{Covariance, SERIES_TERMS};
-use tile::{Fingerprint, Radial, Twofold};
+use tile::{Fingerprint, Radial, Twofold, taylor};
 
 use super::chart::Surface;
 use super::moments::DEGREES;
@@ -110,30 +110,9 @@ impl Ring {
     #[inline(always)]
     pub fn derivatives(&self, squared_distance: f64) -> [f64; ORDER] {
         let (step, ratio) = ((squared_distance - self.outer) / self.outer, squared_distance / self.outer);
-        let (mut sums, mut derivatives) = ([0.0f64; DEGREES], [0.0; ORDER]);
-        for k in (0..STEPS).rev() {
-            let (factor, row) = (step * INVERSES[k], &self.derivatives[k..k + DEGREES]);
-            for n in 0..DEGREES {
-                sums[n] = sums[n].mul_add(factor, row[n]);
-            }
-        }
-        let powers = powers_of(ratio);
-        for n in 0..ORDER {
-            derivatives[n] = sums[n] * powers[n];
-        }
-        derivatives
+        *taylor::moved(&self.derivatives, STEPS, [step, ratio]).first_chunk().expect("it has more")
     }
 }
-
-/// Of the numbers from 1.
-const INVERSES: [f64; STEPS] = {
-    let (mut inverses, mut k) = ([0.0; STEPS], 0);
-    while k < STEPS {
-        inverses[k] = 1.0 / (k + 1) as f64;
-        k += 1;
-    }
-    inverses
-};
 
 /// From the zeroth.
 #[inline(always)]
