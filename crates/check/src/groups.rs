@@ -34,6 +34,8 @@ impl Group {
             );
             Self { first: members[0], cells: support(members[0]), columns, norm: gram.sqrt().sqrt() }
         };
-        members.chunk_by(|&a, &b| support(a) == support(b)).map(group).collect()
+        let mut groups = Vec::with_capacity(members.len());
+        groups.extend(members.chunk_by(|&a, &b| support(a) == support(b)).map(group));
+        groups
     }
 }

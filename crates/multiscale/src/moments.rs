@@ -164,6 +164,7 @@ impl Moments {
         &self.cuboids.expansions[0]
     }
 
+    #[inline]
     pub fn cuboid(&self, level: usize, cell: usize) -> &Cuboid {
         &self.cuboids.levels[level - 1][cell]
     }

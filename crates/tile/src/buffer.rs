@@ -135,7 +135,8 @@ pub(crate) struct Scratch(Vec<Line>);
 
 impl Scratch {
     pub fn zeros<T>(len: usize) -> Self {
-        Self(vec![Line::zeroed(); (len * size_of::<T>()).div_ceil(LINE)])
+        // Unlike `vec!`, which copies a line over and over, this becomes one call of `memset`.
+        Self((0..(len * size_of::<T>()).div_ceil(LINE)).map(|_| Line::zeroed()).collect())
     }
 
     /// Makes room to grow to this many bytes without moving. Pages that are not reached are not touched.

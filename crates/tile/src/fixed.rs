@@ -109,10 +109,14 @@ impl Grid {
         ((1_i64 << (8 * self.bytes())) / 2) as f64
     }
 
-    /// The sum of this and an entry is rounded to the step, and has the entry's bytes as its lowest.
+    /// The sum of this and an entry is rounded to the step, and has the entry's bytes as its lowest. It is `2^52` and
+    /// [half](Self::half) of the values, times the step.
     #[inline(always)]
     fn zero(self) -> f64 {
-        ((1_i64 << MANTISSA) as f64 + self.half()) * self.step()
+        f64::from_bits(
+            (u64::from(self.0 >> BYTES_BITS) + u64::from(MANTISSA)) << MANTISSA
+                | (1 << (8 * self.bytes())) >> 1,
+        )
     }
 }
 

@@ -57,8 +57,8 @@ pub struct Convolution {
     starts: Vec<u32>,
     /// The corner of each tile, and the end of its list.
     tiles: Vec<([usize; 3], usize)>,
-    /// A term's place in the table, and in the upper half its place among the `scaled`.
-    list: Vec<u64>,
+    /// A term's place in the table, and that of its row among the `scaled` of one group.
+    list: Vec<[u32; 2]>,
 }
 
 impl Convolution {
@@ -130,18 +130,18 @@ impl Convolution {
         self.starts[self.starts.len() - 1] as usize
     }
 
-    /// For tiles that take these `steps` along the variables.
+    /// For tiles that take these `steps` along the variables, and groups of so many vectors.
     #[inline(always)]
-    fn list_tiles(&mut self, [of_y, of_x]: [[usize; 3]; 2], steps: [usize; 3]) {
+    fn list_tiles(&mut self, [of_y, of_x]: [[usize; 3]; 2], steps: [usize; 3], group: u32) {
         let mut end = 0;
         self.tiles.clear();
         for k in (0..of_y[2]).step_by(steps[2]) {
             for j in (0..of_y[1]).step_by(steps[1]) {
                 for i in (0..self.length(j, k).min(of_y[0])).step_by(steps[0]) {
                     if self.list.len() < end + self.sources() + MOST_TERMS {
-                        self.list.resize(2 * (end + self.sources() + MOST_TERMS), 0);
+                        self.list.resize(2 * (end + self.sources() + MOST_TERMS), [0; 2]);
                     }
-                    end = self.list_terms([i, j, k], of_x, end);
+                    end = self.list_terms([i, j, k], (of_x, group), end);
                     self.tiles.push(([i, j, k], end));
                 }
             }
@@ -150,7 +150,12 @@ impl Convolution {
 
     /// Lists the terms of `x` that a tile's corner meets, from `end` on. Returns the new end.
     #[inline(always)]
-    fn list_terms(&mut self, [i, j, k]: [usize; 3], of_x: [usize; 3], mut end: usize) -> usize {
+    fn list_terms(
+        &mut self,
+        [i, j, k]: [usize; 3],
+        (of_x, group): ([usize; 3], u32),
+        mut end: usize,
+    ) -> usize {
         let odd = self.odd;
         for plane in (0..of_x[2].min(self.extents[2] - k)).filter(|plane| (k + plane) & odd == 0) {
             for line in 0..of_x[1].min(self.extents[1] - j) {
@@ -158,12 +163,15 @@ impl Convolution {
                 if length == 0 {
                     break;
                 }
-                let first = self.place([0, line, plane]) as u64
-                    | u64::from(self.starts[plane * of_x[1] + line]) << 32;
+                let first =
+                    [self.place([0, line, plane]) as u32, self.starts[plane * of_x[1] + line] * group];
+                let [first, step]: [u64; 2] = bytemuck::cast([first, [1, group]]);
                 // More are written than are wanted, which spares a branch that could not be foreseen.
                 let mut fill = |terms: std::ops::Range<usize>| {
                     let items = self.list[end + terms.start..end + terms.end].iter_mut();
-                    items.zip(terms).for_each(|(item, nth)| *item = first + nth as u64 * (1 << 32 | 1));
+                    items
+                        .zip(terms)
+                        .for_each(|(item, nth)| *item = bytemuck::cast(first + nth as u64 * step));
                 };
                 fill(0..2 * LANES);
                 if length > 2 * LANES {
@@ -208,25 +216,25 @@ impl Job for Product<'_> {
         let second = if counts[0][2] > counts[0][1] && self.convolution.odd == 0 { 2 } else { 1 };
         let mut steps = [1; 3];
         [steps[0], steps[second]] = [TILE; 2];
-        self.convolution.list_lines(counts[1]);
-        self.convolution.list_tiles(counts, steps);
         // As many registers of each row as leave room for a tile's sums.
         let group = match (self.width / lanes, I::Double::COLUMNS) {
             (registers, 8) => lanes * if registers <= 6 { registers } else { 4 },
             (_, 6) => 3 * lanes,
             _ => 2 * lanes,
         };
+        self.convolution.list_lines(counts[1]);
+        self.convolution.list_tiles(counts, steps, group as u32);
         // SAFETY: the argument proves the features, and the lists were made for these tiles.
         unsafe {
             self.scale::<I::Double>(group);
             for column in (0..self.width).step_by(group) {
                 match (group.min(self.width - column) / lanes, I::Double::COLUMNS) {
-                    (6, 8) => self.many_vectors::<I::Double, 6>([column, group], second),
-                    (5, 8) => self.many_vectors::<I::Double, 5>([column, group], second),
-                    (4, 8) => self.many_vectors::<I::Double, 4>([column, group], second),
-                    (3, 6..) => self.many_vectors::<I::Double, 3>([column, group], second),
-                    (2, _) => self.many_vectors::<I::Double, 2>([column, group], second),
-                    _ => self.many_vectors::<I::Double, 1>([column, group], second),
+                    (6, 8) => self.many_vectors::<I::Double, 6>(column, second),
+                    (5, 8) => self.many_vectors::<I::Double, 5>(column, second),
+                    (4, 8) => self.many_vectors::<I::Double, 4>(column, second),
+                    (3, 6..) => self.many_vectors::<I::Double, 3>(column, second),
+                    (2, _) => self.many_vectors::<I::Double, 2>(column, second),
+                    _ => self.many_vectors::<I::Double, 1>(column, second),
                 }
             }
         }
@@ -282,7 +290,7 @@ impl Product<'_> {
     #[inline(always)]
     unsafe fn many_vectors<V: Solving<Word = f64> + AddTo<f64>, const N: usize>(
         &mut self,
-        [column, group]: [usize; 2],
+        column: usize,
         second: usize,
     ) {
         let (Convolution { table, strides, scaled, tiles, list, .. }, count) =
@@ -301,12 +309,11 @@ impl Product<'_> {
             unsafe {
                 let mut sums = [[V::zero(); N]; 4];
                 let lines = [table.as_ptr().add(place), table.as_ptr().add(place + strides[second])];
-                for &item in list[start..end].iter().rev() {
+                for item in list[start..end].iter().rev() {
                     // With a branch here, the compiler would spill one of the twelve sums of AVX2.
                     next.start = next.start.wrapping_add(LANES).min(next.end);
                     into_l2(next.start);
-                    let (at, row) =
-                        (item as u32 as usize, scaled.as_ptr().add((item >> 32) as usize * group));
+                    let (at, row) = (item[0] as usize, scaled.as_ptr().add(item[1] as usize));
                     let mut vectors = [V::zero(); N];
                     for (nth, vector) in vectors.iter_mut().enumerate() {
                         *vector = V::load(row.add(nth * V::LANES));
