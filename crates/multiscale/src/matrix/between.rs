@@ -10,7 +10,7 @@ use tile::{PANEL, Square};
 use super::Errors;
 use super::maker::{Given, Maker, place};
 use super::pair::{ALL, Mask, Masks, Pair, SMOOTH, bits, children, mark, slot};
-use super::store::{Room, Row, Tile};
+use super::store::{Row, Tile};
 use crate::shape::FIRST_SHARED;
 
 /// Without expansions all pairs are near. A row then keeps no more of them unasked once it takes this much.
@@ -73,13 +73,9 @@ impl Between<'_> {
             *mask = if *mask & lacking == 0 { 0 } else { (*mask | handed_up) & lacking };
         }
         if self.level == 0 {
-            let mut rooms = self.rooms(masks);
-            return self.maker.make_finest(self.blocks, &masks, |cells, pair, errors| {
-                std::mem::take(&mut rooms[slot(cells)]).keep(
-                    (&mut pair.quads, &pair.seals),
-                    [errors; 2],
-                    Place::Kept,
-                );
+            let room = |cells| self.row.room(self.tile, cells, masks[slot(cells)]);
+            return self.maker.make_finest(self.blocks, &masks, room, |room, pair, errors| {
+                room.keep((&mut pair.quads, &pair.seals), [errors; 2], Place::Kept);
             });
         }
         let mut pair = Pair::default();
@@ -90,13 +86,6 @@ impl Between<'_> {
                 self.make_and_keep(cells, plan, [kept; 2], &mut pair);
             }
         }
-    }
-
-    /// For the quads of some masks, by slot. Within one block only the lower half of the pairs is kept.
-    pub(super) fn rooms(&self, masks: Masks) -> [Room<'_>; PANEL] {
-        let mut kept = Masks::default();
-        children(self.blocks).for_each(|(_, cells)| kept[slot(cells)] = masks[slot(cells)]);
-        self.row.rooms(self.tile, &kept)
     }
 
     /// Keeps all that is known to be wanted of a near pair, by way of some `room`.

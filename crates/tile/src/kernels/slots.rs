@@ -9,7 +9,7 @@ use std::num::Wrapping;
 use std::ptr::NonNull;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use super::named::QuadId;
 use super::prefetch;
@@ -48,17 +48,18 @@ impl Drop for Chunks {
 #[derive(Clone, Default)]
 pub struct Arena(Arc<Mutex<Chunks>>);
 
-impl Chunks {
+impl Arena {
     /// At most a chunk of lines, which nobody else is given.
     #[inline]
-    fn take(&mut self, lines: usize) -> *mut Line {
-        if self.left < lines {
-            self.all.push(NonNull::from(Box::leak(Box::<Chunk>::new_uninit())).cast());
-            self.left = CHUNK;
+    fn take(&self, lines: usize) -> *mut Line {
+        let chunks = &mut *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if chunks.left < lines {
+            chunks.all.push(NonNull::from(Box::leak(Box::<Chunk>::new_uninit())).cast());
+            chunks.left = CHUNK;
         }
-        self.left -= lines;
-        let chunk = self.all.last().expect("there is room in one").cast::<Line>();
-        chunk.as_ptr().wrapping_add(CHUNK - self.left - lines)
+        chunks.left -= lines;
+        let chunk = chunks.all.last().expect("there is room in one").cast::<Line>();
+        chunk.as_ptr().wrapping_add(CHUNK - chunks.left - lines)
     }
 }
 
@@ -72,6 +73,12 @@ impl Slots {
     /// Each with no quads.
     pub fn new(arena: &Arena) -> Self {
         Self { words: Default::default(), arena: arena.clone() }
+    }
+
+    /// What a slot with these quads takes of its arena.
+    #[inline]
+    pub fn bytes(mask: Mask) -> usize {
+        lines(mask).iter().sum::<usize>() * LINE
     }
 
     /// The quads that a slot has.
@@ -94,33 +101,11 @@ impl Slots {
     /// Room for the quads of a mask, and for those that the slot has. It is fetched into the cache while they are made.
     #[inline]
     pub fn reserve(&self, slot: usize, mask: Mask) -> Reserved<'_> {
-        let reserved = self.take(&mut self.chunks(), slot, mask);
-        reserved.prefetch();
-        reserved
-    }
-
-    /// The same for each slot that lacks any quad of its mask. One lock serves them all.
-    #[inline]
-    pub fn reserve_all(&self, masks: &[Mask; PANEL]) -> [Option<Reserved<'_>>; PANEL] {
-        let (mut all, mut chunks) = ([const { None }; PANEL], self.chunks());
-        for (slot, &mask) in masks.iter().enumerate().filter(|&(slot, mask)| mask & !self.mask(slot) != 0) {
-            all[slot] = Some(self.take(&mut chunks, slot, mask));
-        }
-        drop(chunks);
-        all.iter().flatten().for_each(Reserved::prefetch);
-        all
-    }
-
-    #[inline]
-    fn chunks(&self) -> MutexGuard<'_, Chunks> {
-        self.arena.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    #[inline]
-    fn take(&self, chunks: &mut Chunks, slot: usize, mask: Mask) -> Reserved<'_> {
         let all = mask | self.mask(slot);
         let [head, body] = lines(all);
-        Reserved { slots: self, slot, all, quads: chunks.take(head + body).wrapping_add(head).cast() }
+        let first = self.arena.take(head + body);
+        (0..head + body).for_each(|line| prefetch::into_l2(first.wrapping_add(line)));
+        Reserved { slots: self, slot, all, quads: first.wrapping_add(head).cast() }
     }
 }
 
@@ -155,18 +140,6 @@ pub struct Reserved<'a> {
 }
 
 impl Reserved<'_> {
-    /// What it takes of its arena.
-    #[inline]
-    pub fn bytes(&self) -> usize {
-        lines(self.all).iter().sum::<usize>() * LINE
-    }
-
-    #[inline]
-    fn prefetch(&self) {
-        let ([head, body], quads) = (lines(self.all), self.quads.cast::<Line>());
-        (0..head + body).for_each(|line| prefetch::into_l2(quads.wrapping_sub(head).wrapping_add(line)));
-    }
-
     /// Gives the slot those of the reserved `quads` that it lacks, with their `seals` and `notes`.
     pub fn fill(mut self, (quads, seals): (&[Quad], &[Fingerprint]), mut notes: [Note; 2]) {
         loop {
@@ -255,24 +228,6 @@ mod tests {
         };
         std::thread::scope(|scope| (0..4).for_each(|first| _ = scope.spawn(move || add(first))));
         assert!(all.iter().all(|slots| [slots.mask(3), slots.mask(2)] == [Mask::MAX, 0]));
-    }
-
-    #[test]
-    fn all_slots_get_room_at_once_unless_they_have_their_quads() {
-        let slots = Slots::new(&Arena::default());
-        fill(slots.reserve(2, 0x0003));
-        let masks = from_fn(|slot| [0, Mask::MAX, 0x0001][slot % 3]);
-        let all = slots.reserve_all(&masks);
-        assert_eq!(
-            [0, 1, 2, 5].map(|slot| all[slot].as_ref().map(Reserved::bytes)),
-            [None, Some(2_240), None, Some(192)]
-        );
-        all.into_iter().flatten().for_each(fill);
-        for (slot, bit) in
-            itertools::iproduct!(0..PANEL, 0..PANEL).filter(|&(slot, bit)| masks[slot] >> bit & 1 == 1)
-        {
-            assert_whole(slots.get(slot, bit).unwrap(), bit);
-        }
     }
 
     #[test]
