@@ -25,6 +25,8 @@ pub struct Judgement {
     pub shift: f64,
     /// The size of shift that is just on the limit.
     pub on_limit: f64,
+    /// The same if stretches of its length varied as much as the data allow. A smaller shift may be a sound sensor's drift.
+    pub beyond_drift: f64,
     /// The same if no misfit raised it.
     on_models_limit: f64,
     /// Its limit over that of one row.
@@ -53,8 +55,8 @@ pub struct Evidence<'a> {
     modes: Vec<Vec<Mode>>,
     /// At each place, the entry of `x` and its variance.
     entries: Vec<[f64; 2]>,
-    /// The [`misfits`] of stretches, from a length of 1 on.
-    misfits: Vec<f64>,
+    /// The [`misfits`] of stretches, from a length of 1 on: the least and the most that each could be.
+    misfits: Vec<[f64; 2]>,
     /// At each place, the variance for its sensor's rows up to there, and from there on.
     ends: Vec<[f64; 2]>,
     /// The variance for each whole sensor that the [joint test](super::joint) has measured.
@@ -200,7 +202,7 @@ impl<'a> Evidence<'a> {
         [sum, variance]: [f64; 2],
         limit: f64,
     ) -> Judgement {
-        let of_length = self.misfits[places.len().min(self.misfits.len()) - 1];
+        let [of_length, at_most] = self.misfits[places.len().min(self.misfits.len()) - 1];
         let misfit = match self.wholes[sensor] {
             Some(of_whole) if *places == self.series.sensors[sensor] => of_whole,
             Some(of_whole) if places.len() > LONGEST => of_whole.max(of_length),
@@ -214,7 +216,13 @@ impl<'a> Evidence<'a> {
                 / correction
         };
         let shift = if variance > 0.0 { sum / (variance * correction) } else { 0.0 };
-        Judgement { shift, on_limit: on_limit(misfit), on_models_limit: on_limit(misfit.min(1.0)), factor }
+        Judgement {
+            shift,
+            on_limit: on_limit(misfit),
+            beyond_drift: on_limit(misfit.max(at_most)),
+            on_models_limit: on_limit(misfit.min(1.0)),
+            factor,
+        }
     }
 
     /// For each place, the strongest stretch that begins there, and for each sensor the strongest long one; if worth a [trial](TRIALS).

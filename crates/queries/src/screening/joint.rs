@@ -114,6 +114,25 @@ impl Joint {
         Some(wholes.iter().map(|it| it.excused_by(misfits[it.sensor].unwrap_or(it.misfit))).collect())
     }
 
+    /// A flagged sensor that the data could [nearly](NEARLY) do without, and one that would then be faulty in its place.
+    ///
+    /// Here a fault costs only as much as a row on the `limit`. The price of a flag is higher, to keep false ones rare. But that
+    /// is no reason to trust one large fault over two smaller ones that fit much better.
+    fn rivals(&self, wholes: &[Whole], limit: f64) -> Option<[usize; 2]> {
+        let cheaper = |it: &Whole| Whole { price: it.price.map(|_| it.misfit * limit * limit), ..*it };
+        let wholes = wholes.iter().map(cheaper).collect_vec();
+        let subsets = self.subsets(&wholes).0;
+        let (present, ranked) = (subsets.present(), subsets.ranked());
+        members(present).find_map(|flagged| {
+            let has_it = |set: Set| set >> flagged & 1 == 1;
+            let &(with, cost) = ranked.iter().find(|it| has_it(it.0))?;
+            let near = ranked.iter().take_while(|it| it.1 < cost + NEARLY * subsets.wholes[flagged].misfit);
+            let added = near.map(|it| it.0).find(|&set| !has_it(set) && set & !present != 0)? & !present;
+            let other = members(added & !with).chain(members(added)).next()?;
+            Some([flagged, other].map(|it| subsets.wholes[it].sensor))
+        })
+    }
+
     /// The place of the sensor to measure next, in a dataset of so many `rows`.
     fn wanted(&self, wholes: &[Whole], rows: usize) -> Option<usize> {
         let (work, [fewest, most]) = MOST_WORK;
@@ -178,15 +197,8 @@ impl Screening {
         if let Some(next) = self.measuring(series, &wholes).or_else(|| self.with_best_set(series, &wholes)) {
             return Outcome::Again(next.into());
         }
-        let subsets = self.joint.subsets(&wholes).0;
-        let (present, first) = (subsets.present(), |set: Set| Some(subsets.wholes[members(set).next()?]));
-        let cost = subsets.explain(present).map_or(f64::INFINITY, |it| it.cost);
-        let rival = |(set, its_cost): (Set, f64)| {
-            let [dropped, added] = [first(present & !set)?, first(set & !present)?];
-            (its_cost < cost + NEARLY * dropped.misfit)
-                .then(|| [dropped, added].map(|it| series.rows[series.sensors[it.sensor].start]))
-        };
-        Outcome::Settled(subsets.ranked().into_iter().find_map(rival))
+        let rivals = self.joint.rivals(&wholes, limit);
+        Outcome::Settled(rivals.map(|both| both.map(|sensor| series.rows[series.sensors[sensor].start])))
     }
 
     /// Takes in the round that has measured the sensor at this `place` among the `wholes`. `sum` gives each sensor's in that round.

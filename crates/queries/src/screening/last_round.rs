@@ -58,12 +58,13 @@ impl Screening {
             return None;
         }
         let kept = columns(left_out).map(|(all, bound)| (rows.iter().map(|&row| all[row]).collect(), *bound));
-        let Self { faults, unsettled, rivals, still_far_off, rounds, .. } = self;
+        let Self { faults, unsettled, rivals, drifts, still_far_off, rounds, .. } = self;
         Some(Self {
             stage: Stage::OnSoundRows(kept.into()),
             faults,
             unsettled,
             rivals,
+            drifts,
             still_far_off,
             rounds,
             ..Self::default()
@@ -126,6 +127,14 @@ impl Screening {
             left_out.warnings.push(format!(
                 "the sensor of row {flagged} is flagged, but that of row {other} may be the faulty one, since that explains \
                  the data nearly as well; check both"
+            ));
+        }
+        if let Some(first) = self.drifts.first() {
+            left_out.warnings.push(format!(
+                "{} of the flagged stretches, first that from row {}, may be only the drift of a sound sensor, since the \
+                 data allow more drift than the model has; check before you drop such rows",
+                self.drifts.len(),
+                first + 1
             ));
         }
         if self.stage == Stage::OnMendedRows {

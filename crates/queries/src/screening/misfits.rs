@@ -19,9 +19,9 @@ const BY_CHANCE: f64 = 7.0;
 pub const LEAST_OF_WHOLES: f64 = 1.0 / 16.0;
 
 /// From a length of 1 on, given the `squares` of the standardized sums of each length. Only lengths that have one are tested.
-/// That of a mended stretch is infinite.
-pub fn of_lengths(series: &Series, squares: Vec<Vec<f64>>) -> Vec<f64> {
-    let mut misfits = vec![1.0];
+/// That of a mended stretch is infinite. Each length gets the least and the most that its misfit could be, given chance.
+pub fn of_lengths(series: &Series, squares: Vec<Vec<f64>>) -> Vec<[f64; 2]> {
+    let mut misfits = vec![[1.0; 2]];
     for (mut squares, length) in squares.into_iter().zip(1..).skip(1) {
         let room = series.sensors.iter().map(|own| own.len() / length).sum::<usize>();
         let mended = squares.extract_if(.., |square| square.is_infinite()).count();
@@ -29,11 +29,12 @@ pub fn of_lengths(series: &Series, squares: Vec<Vec<f64>>) -> Vec<f64> {
         let Some(median) = median(squares) else { break };
         misfits.push(match length {
             _ if room >= FEWEST_STRETCHES => {
-                (median / MEDIAN_SIZE.powi(2) - BY_CHANCE / (room as f64).sqrt()).max(1.0)
+                let (shown, by_chance) = (median / MEDIAN_SIZE.powi(2), BY_CHANCE / (room as f64).sqrt());
+                [shown - by_chance, shown + by_chance].map(|it| it.max(1.0))
             }
             2 => break,
             // An offset that the model lacks adds this much, and nothing adds more.
-            _ => 1.0 + (misfits[length - 2] - 1.0) * length as f64 / (length - 1) as f64,
+            _ => misfits[length - 2].map(|it| 1.0 + (it - 1.0) * length as f64 / (length - 1) as f64),
         });
     }
     misfits

@@ -70,6 +70,8 @@ pub struct Screening {
     unsettled: usize,
     /// A row of a flagged sensor, and of a sound one that would explain the data nearly as well.
     rivals: Option<[usize; 2]>,
+    /// The first row of each flagged stretch that [may be a drift](Self::possible_drifts), in order.
+    drifts: Vec<usize>,
     /// The stretches that have had a [trial](TRIALS).
     tried: Vec<Range<usize>>,
     faults: Faults,
@@ -219,7 +221,8 @@ impl Screening {
         };
         let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), series.rows.len()));
         let still_far_off = shifted.positions(is_far_off).collect();
-        Self { unsettled: chosen.len(), rivals, still_far_off, rounds: 0, ..self.clone() }
+        let drifts = self.possible_drifts(&evidence, limit);
+        Self { unsettled: chosen.len(), rivals, drifts, still_far_off, rounds: 0, ..self.clone() }
             .after_search(left_out, &series)
     }
 
@@ -245,6 +248,23 @@ impl Screening {
             }
         }
         (revisions, withdrawals)
+    }
+
+    /// The first rows of the flagged stretches that are over their limit only if the model is right about how much sound sensors
+    /// drift, where the data leave that open. Whole sensors are left out, and so is a stretch within a longer fault.
+    fn possible_drifts(&self, evidence: &Evidence, limit: f64) -> Vec<usize> {
+        let series = evidence.series;
+        let shifted = Shifted::by(self.faults.iter(), series.rows.len());
+        let is_possible = |places: &&Range<usize>| {
+            let sensor = series.sensor_at(places.start);
+            let sums = [evidence.sum(places), evidence.of_known[*places]];
+            let (judged, rows) = (evidence.judge(sensor, places, sums, limit), &shifted[(*places).clone()]);
+            (shifts::of_most(rows) + judged.shift).abs() < judged.beyond_drift
+                && rows.iter().all(|it| it.is_faulty() && it.longest == places.len())
+                && **places != series.sensors[sensor]
+        };
+        let stretches = self.faults.iter().map(|fault| &fault.0).filter(|places| places.len() > 1);
+        stretches.filter(is_possible).map(|places| series.rows[places.start]).sorted().dedup().collect()
     }
 
     /// Takes a suspect's shift off the values of the next round.
