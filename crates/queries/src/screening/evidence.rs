@@ -17,6 +17,8 @@ use crate::Prediction;
 pub const FOR_STRETCHES: f64 = 1.5;
 /// A long stretch reaches an end of its sensor's rows, or lies between two of so many largest jumps in them.
 const JUMPS: usize = 8;
+/// A stretch with this share of a sensor's rows shows mainly its level. So whatever excuses the whole sensor excuses that too.
+const NEARLY_ALL: f64 = 0.9;
 
 /// What one round says of one stretch.
 #[derive(Clone, Copy)]
@@ -203,9 +205,11 @@ impl<'a> Evidence<'a> {
         limit: f64,
     ) -> Judgement {
         let [of_length, at_most] = self.misfits[places.len().min(self.misfits.len()) - 1];
+        let own = &self.series.sensors[sensor];
+        let shows_level = places.len() > LONGEST || places.len() as f64 >= NEARLY_ALL * own.len() as f64;
         let misfit = match self.wholes[sensor] {
-            Some(of_whole) if *places == self.series.sensors[sensor] => of_whole,
-            Some(of_whole) if places.len() > LONGEST => of_whole.max(of_length),
+            Some(of_whole) if places == own => of_whole,
+            Some(of_whole) if shows_level => of_whole.max(of_length),
             _ => of_length,
         };
         let (correction, variance) =
