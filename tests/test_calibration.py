@@ -57,3 +57,13 @@ def test_a_trial_and_its_reversal_do_not_keep_each_other_in_place(cluster):
     """Between them they flagged the last 7 rows of a sound sensor."""
     found = totals(cluster, "sensors", "1_above_a_hill_spacetime", [9025])
     assert found["faulty_missed"] == found["sound_flagged"] == found["warned"] == 0, found
+
+
+@pytest.mark.parametrize(
+    ("scene", "seed"),
+    [("1_above_a_hill_spacetime", 12036), ("1_above_a_hill_spacetime", 12060), ("3_of_24_curved_by_40", 12077)],
+)
+def test_a_flag_that_the_data_leave_in_doubt_gets_a_warning(cluster, scene, seed):
+    """These wrong flags are truly over their limit. Two are drifts, and one stands in for two smaller faults."""
+    found = totals(cluster, "sensors", scene, [seed])
+    assert found["warned"] == 1 and found["and_no_warning"] == 0, found

@@ -111,4 +111,40 @@ In 100 panels of 30 by 60 of the `screening` study, no row of a planted stretch 
 - Seed 12043 flags 29 rows of the hill and misses the mountain, although the joint test measures both. Its scene too has a drift that the model lacks.
 - Seed 12077, with shifts of 40, flags a sound sensor and misses a faulty one.
 
-**Tests.** `test_a_trial_and_its_reversal_do_not_keep_each_other_in_place`, which failed before. `numbers/a_sound_hill_is_flagged_where_the_model_lacks_a_drift` is seed 12043, and is expected to fail.
+**Tests.** `test_a_trial_and_its_reversal_do_not_keep_each_other_in_place`, which failed before. `numbers/a_sound_hill_is_flagged_where_the_model_lacks_a_drift` is seed 12043, which the next section mends.
+
+## Flags in doubt
+
+**Causes.** Dense algebra on those four seeds shows three. A flag costs 36 in chi-square.
+
+| Seed | Chi-square of the flags | Of the truth | Cause |
+|---|---|---|---|
+| 12043 | 663 | 639 | The sensors' levels vary 3.4 times as much as the model says. That excused the mountain, at 8.5 standard errors. It did not excuse 29 of the hill's 30 rows, at 6.9, since those were judged as a stretch |
+| 12036, 12060 | 617, 638 | 653, 683 | The stretches are at 6.0 and 6.7 exact standard errors. Others of about that length show a misfit of 1.1 to 2.3, where chance allows 1.1 either way. So the data cannot tell a drift from a fault |
+| 12077 | 754, with two flags | 735, with three | The truth fits better by 20, and loses by the price of its third flag |
+
+**Fix.**
+
+- Nearly all of a sensor's rows are excused as its whole level is, in the joint test and in the search. With the joint test alone, seed 12043 kept its wrong flag, with a warning. Now it has no flag, so its mountain is still missed: that is only 4.6 times the spread of the levels.
+- A stretch is flagged by the least misfit that the data allow, as before. It gets a warning unless it also stands at the most.
+- Rivals are sought at a single row's price of 16 for each fault. The best set without a flagged sensor is held against the best set with it.
+
+We did not raise the limit by the misfit as shown. By its standard error, that would raise the limit of a right model by a sixth or more in one small network of six.
+
+**Measured** by the `sensors` study, with 100 networks each. The seeds from 21000 and 33000 on were not traced or tuned to. Each cell has the count at b7944148, and now.
+
+| Faulty | Seeds from | One is missed | A sound one is flagged | And no warning | Any warning |
+|---|---|---|---|---|---|
+| a mountain above a hill, under `spacetime` | 12000 | 3; 4 | 5; 3 | 3; 0 | 4; 5 |
+| | 21000 | 3; 2 | 4; 3 | 4; 1 | 3; 4 |
+| | 33000 | 3; 3 | 3; 4 | 2; 0 | 2; 5 |
+| 3 of 24, under a quadratic trend, by only 40 | 21000 | 50; 50 | 2; 2 | 2; 1 | 10; 6 |
+| 5 of 24, under it | 12000 | 2; 5 | 2; 4 | 0; 0 | 5; 5 |
+| | 21000 | 2; 1 | 2; 1 | 0; 0 | 5; 6 |
+
+So wrong flags are no rarer, 18 before and 17 now, but the silent ones fell from 11 to 2. Misses went from 63 to 65 in all, and from 58 to 56 on the fresh seeds.
+With two mountains alone, all of 60 networks warn. In 60 panels of the `screening` study, no planted row was missed, and none warned.
+
+**Left.** The two silent ones were not traced, nor the three new misses in the fifth row. The manual states the limit.
+
+**Tests.** `test_a_flag_that_the_data_leave_in_doubt_gets_a_warning`, and `numbers/a_sound_hill_is_flagged_where_the_model_lacks_a_drift`, where a warning no longer passes.

@@ -1,6 +1,6 @@
 """A mountain station reads 200 too high, and all drift, which `spacetime` lacks. The sound hill is flagged instead.
 
-A right screening flags the mountain alone, or warns.
+A right screening flags no sound sensor. A warning is not enough.
 """
 
 import tempfile
@@ -11,4 +11,4 @@ from verdict import verdict
 
 with tempfile.TemporaryDirectory() as folder, Cluster(1, folder) as cluster:
     found = totals(cluster, "sensors", "1_above_a_hill_spacetime", [12043])
-verdict(found["and_no_warning"] > 0, f"in one network: {found}")
+verdict(found["sound_flagged"] > 0, f"in one network: {found}")
