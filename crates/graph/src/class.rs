@@ -82,6 +82,11 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
         false
     }
 
+    /// Whether the first step [often ends the chain](ptg::Graph::often_ends_at_once).
+    fn often_ends_at_once(&self) -> bool {
+        true
+    }
+
     /// The step that may [list the later ones](ptg::Graph::gate).
     fn gate(&self, _at: [usize; N]) -> usize {
         0

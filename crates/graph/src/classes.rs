@@ -211,6 +211,13 @@ impl Graph for LikelihoodGraph {
         let pass = if tile.is_second() { Stage::SecondPass.start() } else { 0 };
         let rank = self.rank(tile) - pass;
         let stage = Stage::ANNOUNCED_TOGETHER.into_iter().find(|it| (it.start()..it.end()).contains(&rank));
+        let stage = match (tile.class, stage) {
+            // The spans add up the two finest levels together.
+            (Class::Patch | Class::SentProbes, Some(Stage::EarlyPatches | Stage::Regress)) => {
+                Some(Stage::FinestPatches)
+            }
+            _ => stage,
+        };
         stage.map_or(0, |stage| ROUTINE + pass + stage.end())
     }
 
@@ -228,6 +235,10 @@ impl Graph for LikelihoodGraph {
 
     fn reads_ahead(&self, tile: Tile, step: u32, first: &Summary) -> bool {
         self.class(tile).reads_ahead(tile, step as usize, first)
+    }
+
+    fn often_ends_at_once(&self, tile: Tile) -> bool {
+        self.class(tile).often_ends_at_once()
     }
 
     fn gate(&self, tile: Tile) -> u32 {
@@ -347,6 +358,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn inputs(&self, tile: Tile, step: usize) -> Inputs;
     fn cancels(&self, tile: Tile, step: usize, input: &Summary) -> bool;
     fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool;
+    fn often_ends_at_once(&self) -> bool;
     fn gate(&self, tile: Tile) -> usize;
     fn listed(&self, tile: Tile, inputs: &[&Summary]) -> Option<Vec<u32>>;
     fn standing_orders(&self, tile: Tile, planned: usize, inputs: &[&Summary]) -> Vec<Read>;
@@ -415,6 +427,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn reads_ahead(&self, tile: Tile, step: usize, first: &Summary) -> bool {
         self.0.reads_ahead(tile.indices(), step, first)
+    }
+
+    fn often_ends_at_once(&self) -> bool {
+        self.0.often_ends_at_once()
     }
 
     fn gate(&self, tile: Tile) -> usize {

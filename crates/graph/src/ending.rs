@@ -152,8 +152,9 @@ impl TaskClass<0> for Outcome {
         Stage::Verdict.rank(2, 0, 0)
     }
 
-    fn priority(&self, []: [usize; 0], _: usize) -> u64 {
-        self.rank([])
+    /// The choices are finished long before the end, so their news may wait for other messages.
+    fn priority(&self, []: [usize; 0], step: usize) -> u64 {
+        if step < 3 + self.nodes { self.rank([]) } else { ROUTINE }
     }
 
     fn steps(&self, []: [usize; 0]) -> usize {
@@ -168,6 +169,10 @@ impl TaskClass<0> for Outcome {
             _ if step < 3 + self.nodes => Class::Tally.at([step - 3]),
             _ => self.choices[step - 3 - self.nodes],
         }])
+    }
+
+    fn often_ends_at_once(&self) -> bool {
+        false
     }
 
     fn plan(&self, []: [usize; 0], _: usize, inputs: &[&Summary]) -> Plan<Summary> {

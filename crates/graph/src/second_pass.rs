@@ -105,6 +105,10 @@ impl AnyClass for Second {
         step > 0 && self.class.reads_ahead(tile, step - 1, first)
     }
 
+    fn often_ends_at_once(&self) -> bool {
+        true
+    }
+
     fn gate(&self, tile: Tile) -> usize {
         1 + self.class.gate(tile)
     }

@@ -146,6 +146,10 @@ impl TaskClass<1> for Subtotals {
         inputs([self.0[part].1[step]])
     }
 
+    fn often_ends_at_once(&self) -> bool {
+        false
+    }
+
     fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         adding(inputs[0])
     }
@@ -202,6 +206,10 @@ impl<const WHICH: u8> TaskClass<0> for Total<WHICH> {
 
     fn inputs(&self, []: [usize; 0], step: usize) -> Inputs {
         inputs([self.terms[step]])
+    }
+
+    fn often_ends_at_once(&self) -> bool {
+        WHICH != CHECK
     }
 
     fn plan(&self, []: [usize; 0], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {

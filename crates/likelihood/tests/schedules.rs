@@ -16,7 +16,7 @@ use itertools::Itertools;
 use likelihood::graph::Tile;
 use likelihood::{Answer, Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
 use ptg::sim::{Faults, Loss, Measures, Time};
-use ptg::{Graph, Handover, Node, Outcome, Stint};
+use ptg::{Graph, Handover, Limits, Node, Outcome, Stint};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -68,6 +68,16 @@ type Draw = fn(u64, usize, Time) -> Faults;
 
 /// Returns whether a lost node's tiles were made again.
 fn survives(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String> {
+    survives_within(seed, draw, subjects, |_| ()).map(|(has_rebuilt, _)| has_rebuilt)
+}
+
+/// The same, if `change` has its way with the limits that are drawn. Also returns the measures of the run with faults.
+fn survives_within(
+    seed: u64,
+    draw: Draw,
+    subjects: &[Subject],
+    change: impl Fn(&mut Limits),
+) -> Result<(bool, Measures), String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
     let (problem, attempt) = subjects.choose(rng).unwrap();
     let (nodes, tile) = (*[2, 3, 4, 5, 7, 9, 12, 16].choose(rng).unwrap(), rng.random_range(20..=32));
@@ -84,6 +94,7 @@ fn survives(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String>
         evaluation(problem, &attempt, nodes).least_receive_bytes() << rng.random_range(0..6);
     (limits.open_tiles, limits.stint_length) = (1 << rng.random_range(0..6), 1 << rng.random_range(0..5));
     limits.fan_out = rng.random_range(1..=3);
+    change(limits);
     let (expected, calm, lives) = record(&trial, problem, &attempt)?;
     let expected_lives: BTreeMap<_, _> =
         lives.into_iter().map(|((tile, node), life)| (tile, (node, life))).collect();
@@ -118,7 +129,7 @@ fn survives(seed: u64, draw: Draw, subjects: &[Subject]) -> Result<bool, String>
     } else if measures.peak_receive_bytes > trial.cluster.limits.receive_bytes {
         Err(format!("a node held {} bytes", measures.peak_receive_bytes))
     } else {
-        Ok(makers.values().any(|heirs| !heirs.is_empty()))
+        Ok((makers.values().any(|heirs| !heirs.is_empty()), measures))
     }
 }
 
@@ -185,6 +196,39 @@ fn nor_do_they_with_the_far_field() {
         (problem, Box::new(move |tile| multiscale(far_field(Case::Medium.model()), levels, tile)))
     });
     all_survive(seeds("0..36"), &subjects);
+}
+
+/// As on real nodes, all tiles are open from the start. The room of an order is from too little for any copy to plenty.
+#[test]
+fn nor_do_they_when_many_copies_are_shipped_unasked() {
+    let subjects =
+        [(road(5_000), 3), (problem(Case::Cities, 1_530), 2)].map(|(problem, levels)| -> Subject {
+            (problem, Box::new(move |tile| multiscale(far_field(Case::Medium.model()), levels, tile)))
+        });
+    all_pass(seeds("0..20"), "shipped many copies and rebuilt tiles", |seed, draw| {
+        let (has_rebuilt, measures) = survives_within(seed, draw, &subjects, |limits| {
+            (limits.open_tiles, limits.order_bytes) = (2_048, 1 << (12 + seed % 7));
+            limits.receive_bytes *= 8;
+        })?;
+        Ok(has_rebuilt && 4 * measures.copies_shipped > measures.copies)
+    });
+}
+
+/// An order in another form than its step reads would have the tile sent twice.
+#[test]
+fn standing_orders_ship_most_copies_and_nothing_that_is_not_read() {
+    let (problem, attempt) = (road(12_000), multiscale(far_field(Case::Medium.model()), 3, 32));
+    let [pulled, ordered] = [0, 1 << 20].map(|order_bytes| {
+        let mut trial = Trial::on(5);
+        (trial.cluster.limits.open_tiles, trial.cluster.limits.order_bytes) = (2_048, order_bytes);
+        // No question is then asked twice.
+        trial.cluster.tick = 1_000_000_000;
+        // What the nodes keep with the problem is then the same for both runs.
+        record(&trial, &problem, &attempt).unwrap();
+        record(&trial, &problem, &attempt).unwrap().1
+    });
+    assert_eq!([ordered.copies, ordered.bytes_moved], [pulled.copies, pulled.bytes_moved]);
+    assert!(pulled.copies_shipped == 0 && 3 * ordered.copies_shipped > 2 * ordered.copies, "{ordered:?}");
 }
 
 #[test]

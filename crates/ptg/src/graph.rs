@@ -127,6 +127,12 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// Whether a chain's first step often concludes it. If so, and it has inputs, the engine asks about no others until
+    /// that step is planned. That saves notes, and costs a round trip.
+    fn often_ends_at_once(&self, _tile: Self::Tile) -> bool {
+        true
+    }
+
     /// The step that may [list](Self::listed) the later ones. Until it is planned, the engine asks nothing about their inputs.
     /// It must not be one that is [cancelled](Self::cancels) or jumped over.
     fn gate(&self, _tile: Self::Tile) -> u32 {

@@ -223,16 +223,20 @@ impl TaskClass<1> for OnSpan {
         Some(own.map(|[_, patch]| gate + 1 + patch - first).chain([self.steps(at) as u32 - 1]).collect())
     }
 
-    /// Of the patches near the span, as [`Sent::fill`] reads them.
+    /// Of the patches near the span, as [`Sent::fill`] reads them, and of the tiles above it.
     fn standing_orders(&self, at @ [span]: [usize; 1], planned: usize, _: &[&Summary]) -> Vec<Read> {
+        if planned > 0 {
+            return Vec::new();
+        }
         let (shape, near) = (&self.0.shape, self.1.patches(span));
-        let is_sent =
-            |&&patch: &&usize| planned == 0 && shape.home_of_patch(patch).node != self.home(at).node;
+        let is_sent = |&&patch: &&usize| shape.home_of_patch(patch).node != self.home(at).node;
         let order = |&patch: &usize| {
             let quads = quads_of(shape.cells(shape.level_of(patch).0, span));
             (Class::SentProbes.at([patch]), Form::Sliced(Slice::new([quads])))
         };
-        near.iter().filter(is_sent).map(order).collect()
+        let above = (1 + near.len()..self.gate(at))
+            .flat_map(|step| self.plan(at, step, &[&Summary::Something]).named_reads());
+        near.iter().filter(is_sent).map(order).chain(above).collect()
     }
 
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {

@@ -4,7 +4,8 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use check::Sums;
 use graph::class::{
-    Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, columns_in, doubles, finish, inputs, sliced,
+    Inputs, Node, Plan, Ran, Read, Reads, Step, TaskClass, announce, columns_in, doubles, finish, inputs,
+    sliced,
 };
 use graph::{Class, Failure, LikelihoodGraph, Seal, Stage, Summary, Tile};
 use ptg::{Form, Home, Slice};
@@ -68,6 +69,12 @@ impl TaskClass<1> for Residuals {
     fn inputs(&self, [span]: [usize; 1], step: usize) -> Inputs {
         let x = (span < self.context.shape.spans.count()).then(|| Class::Probes.at([span]));
         inputs(self.terms[span].get(step).copied().or(x))
+    }
+
+    /// Of the spans below, if it has any.
+    fn standing_orders(&self, at @ [span]: [usize; 1], planned: usize, _: &[&Summary]) -> Vec<Read> {
+        let below = if planned == 0 { self.context.shape.spans_under(span).len() } else { 0 };
+        (0..below).flat_map(|step| self.plan(at, step, &[&Summary::Something]).named_reads()).collect()
     }
 
     fn plan(&self, [span]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Task> {

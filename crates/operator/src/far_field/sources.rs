@@ -157,8 +157,13 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
 
     /// Every span's product waits for the unions, whose small tiles go up a tree from node to node.
     fn priority(&self, at: [usize; N], _: usize) -> u64 {
-        let is_union = at[1] >= self.0.matrices()[0].field.tree().regions();
-        self.0.rank(at) + if is_union && at[0] == 0 { 0 } else { ROUTINE }
+        let field = &self.0.matrices()[0].field;
+        let is_union = at[1] >= field.tree().regions();
+        let goes_up = match at[..] {
+            [_, part, reader] => field.tree().above(part).take(1).any(|it| field.home(it).node == reader),
+            _ => C::CLASS == Class::Package,
+        };
+        self.0.rank(at) + if is_union && goes_up && at[0] == 0 { 0 } else { ROUTINE }
     }
 
     fn last_reader(&self, at: [usize; N]) -> u64 {

@@ -46,6 +46,9 @@ type Tile<K> = <<K as Kernel>::Graph as Graph>::Tile;
 type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
 type Queue<K> = BinaryHeap<Reverse<(u64, Tile<K>)>>;
 
+/// Most waits are for a slow node, and few for a lost message. So before this many quiet ticks, an engine asks again only
+/// when it has nothing to run, and only the node that it has waited for longest.
+const ASKS_ALL: u32 = 4;
 /// After this many quiet ticks an engine stops backing off and asks again at a steady pace.
 const LONGEST_BACKOFF: u32 = 8;
 
@@ -344,7 +347,10 @@ impl<K: Kernel> Engine<K> {
         }
         let watches = self.catalog.awaited().map(|tile| (tile, Note::Watch(tile)));
         let pulls = self.copies.in_transit().map(|order| (order.tile, Note::Deliver(order)));
-        for (tile, note) in watches.chain(pulls).collect::<Vec<_>>() {
+        let stall = self.stall().filter(|_| self.has_nothing_to_run());
+        let awaited = stall.map(|(Stall::Unfinished(_, node) | Stall::InTransit(_, node))| node);
+        let is_asked = |&(tile, _): &(Tile<K>, _)| quiet >= ASKS_ALL || Some(self.owner(tile)) == awaited;
+        for (tile, note) in watches.chain(pulls).filter(is_asked).collect::<Vec<_>>() {
             self.tell(self.owner(tile), note);
         }
     }

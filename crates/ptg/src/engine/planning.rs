@@ -81,14 +81,15 @@ impl<K: Kernel> Engine<K> {
     }
 
     /// Asks about all of a chain's inputs at once, so that planning does not pay a round trip a step.
-    /// A first step with inputs may conclude the chain, so until it is planned only they are asked about.
+    /// If a first step with inputs [often concludes the chain](Graph::often_ends_at_once), only they are asked about at first.
     /// Routine questions are [held](Self::hold) `until` that priority.
     pub(super) fn watch_inputs(&mut self, tile: Tile<K>, until: u64) {
         if self.graph.nodes() == 1 {
             return;
         }
         let chain = &self.chains[&tile];
-        let is_gated = chain.next == 0 && !self.graph.inputs(tile, 0).is_empty();
+        let is_gated =
+            chain.next == 0 && self.graph.often_ends_at_once(tile) && !self.graph.inputs(tile, 0).is_empty();
         let steps = std::iter::successors(Some(chain.next), |&step| Some(chain.after(step)));
         let end = match self.graph.gate(tile) {
             _ if is_gated => 1,

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::faults::{Cut, Faults, Loss, Pause};
 use crate::protocol::NoteOf;
-use crate::{Action, Engine, Form, Graph, Kernel, Limits, Node, Outcome, Read, Stint};
+use crate::{Action, Engine, Form, Graph, Kernel, Limits, Node, Note, Outcome, Read, Stint};
 
 /// Simulated time, in nanoseconds.
 pub type Time = u64;
@@ -53,6 +53,10 @@ pub struct Measures {
     pub idle_fraction: f64,
     /// Bytes of copies sent.
     pub bytes_moved: u64,
+    /// How many copies were sent.
+    pub copies: u64,
+    /// How many of those were for [standing orders](Graph::standing_orders).
+    pub copies_shipped: u64,
     /// The most that any node held, or had on its way.
     pub peak_receive_bytes: u64,
 }
@@ -225,6 +229,9 @@ where
         for action in self.machines[node].engine.actions().collect::<Vec<_>>() {
             let (priority, outgoing) = match action {
                 Action::Tell(to, note) => {
+                    if let Note::Shipped(.., forms) = &note {
+                        self.measures.copies_shipped += forms.len() as u64;
+                    }
                     self.post(node, to, 0, || Event::Note(node, note.clone()));
                     continue;
                 }
@@ -241,6 +248,7 @@ where
             let (data, bytes) = machine.kernel.transfer(read.clone(), &data);
             machine.sending = true;
             self.measures.bytes_moved += bytes;
+            self.measures.copies += 1;
             let on_the_wire = (bytes as f64 * 1e9 / self.cluster.bytes_per_second) as Time;
             self.schedule(self.now + on_the_wire, node, Event::LinkFree);
             self.post(node, to, on_the_wire, || {

@@ -160,3 +160,6 @@ impl<K: Kernel> Engine<K> {
         self.advance();
     }
 }
+
+#[cfg(test)]
+mod tests;
