@@ -61,7 +61,7 @@ A node can hold a log-likelihood and not its gradient, and the answers then stay
 
 The point's own evaluation makes those attempts, so the fit shows no further points (`likelihood/src/policy/differences.rs`). Nothing new is trusted, since the move is still added to the bound.
 The one danger is to save the answer at another point. The node therefore compares the last attempt's parameters with the request's.
-At 2,550 sites on a node of 256 MiB, a slope over 1e-8 is now within 1e-6 of that over 1e-4. The information is diagonal, so mixed second differences over such short steps are near zero.
+At 2,550 sites on a node of 256 MiB, a slope over 1e-8 is now within 1e-6 of that over 1e-4. The information was diagonal at first. [A review](../runs/review-of-differences.md) added its mixed terms, which makes 15 attempts for four parameters.
 
 ## The bounds
 

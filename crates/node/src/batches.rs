@@ -8,7 +8,7 @@ use likelihood::{Attempt, Experience, Machine};
 
 use super::build::BUILD_MARK;
 use super::records::{self, Asked, Earlier, Saved};
-use super::{pricing, requests};
+use super::{neighbours, pricing, requests};
 
 /// A fit's queue is cut into stretches of this length, and an evaluation awaits only one of its own stretch.
 const STRETCH: u64 = 64;
@@ -24,16 +24,15 @@ pub async fn in_its_batch(
     let count = (fit.submitted - fit.settled) % STRETCH;
     let own = (count > 0).then(|| records::attempt(&submission.attempt)).flatten();
     let Some(own) = own.filter(|it| it.would_be_an_anchor(fit.n)) else { return Ok(submission) };
-    let (ahead, _) = ledger.evaluations(caller, fit.id, fit.submitted - count).await?;
     let first_attempt = |evaluation: &ledger::Evaluation| {
         let asked = records::decode::<Asked>(&evaluation.request).ok();
         let asked = asked.filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
         let (first, _) = requests::first_attempt(&asked.request, None, census, None).ok()?;
         Some((evaluation.seq, records::taught(first, earlier)))
     };
-    let Some(seq) = own.worth_awaiting(fit.n, ahead.iter().filter_map(first_attempt)) else {
-        return Ok(submission);
-    };
+    let (wanted, mut ahead) = (fit.submitted - count..fit.submitted, Vec::new());
+    neighbours::for_each(ledger, (caller, fit.id), wanted, |it| ahead.extend(first_attempt(it))).await?;
+    let Some(seq) = own.worth_awaiting(fit.n, ahead) else { return Ok(submission) };
     // An earlier release could not read such a demand.
     if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
         return Ok(submission);

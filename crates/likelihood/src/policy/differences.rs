@@ -1,7 +1,8 @@
 //! A gradient by differences, for a point whose true gradient cannot be had.
 //!
-//! Two more points are evaluated along each parameter, and then the point itself. Each is an ordinary attempt, so none
-//! needs more memory than the point. The gradient has no bound, so it may only propose what something else checks.
+//! Two more points are evaluated along each parameter, one along each pair of them, and then the point itself. Each is an
+//! ordinary attempt, so none needs more memory than the point. The gradient has no bound, so it may only propose what
+//! something else checks.
 
 use covariance::Model;
 use graph::Tally;
@@ -18,7 +19,7 @@ pub(crate) struct Differences {
     own: Attempt,
     /// For each parameter, its two changes.
     offsets: Vec<[f64; 2]>,
-    /// Those found so far, in the order of the offsets.
+    /// Those found so far, in the order of [`Self::models`].
     logliks: Vec<f64>,
 }
 
@@ -31,10 +32,10 @@ impl Attempt {
             let choices = [[-step, step], [step, 2.0 * step], [-step, -2.0 * step]];
             choices.into_iter().find(|offsets| offsets.iter().all(is_valid))
         };
-        match steps.iter().enumerate().map(offsets_of).collect() {
-            Some(offsets) => Differences { own: self, offsets, logliks: Vec::new() }.next_attempt(),
-            None => self,
-        }
+        let Some(offsets) = steps.iter().enumerate().map(offsets_of).collect() else { return self };
+        let row = Differences { own: self, offsets, logliks: Vec::new() };
+        let is_valid = row.models().all(|model| model.validate().is_ok());
+        if is_valid { row.next_attempt() } else { row.own }
     }
 
     /// Whether it is one of such a row.
@@ -46,7 +47,7 @@ impl Attempt {
     pub(crate) fn among_differences(&self, verdict: Verdict, spent: Tally) -> Verdict {
         match (self.progress.differences.clone(), verdict) {
             (Some(mut row), Verdict::Answer(answer)) if answer.is_intact() => {
-                if row.logliks.len() == 2 * row.offsets.len() {
+                if row.logliks.len() == row.models().count() {
                     return Verdict::Answer(
                         Answer { gradient: row.gradient(answer.loglik), ..answer }.sealed(),
                     );
@@ -60,15 +61,31 @@ impl Attempt {
 }
 
 impl Differences {
+    /// The other points: each parameter with its two offsets, and then each pair with their second offsets.
+    fn models(&self) -> impl Iterator<Item = Model> {
+        let own = &self.own.request.model;
+        let offsets = self.offsets.iter().enumerate();
+        let along = offsets.flat_map(move |(place, offsets)| offsets.map(|it| moved(own, place, it)));
+        let across =
+            self.pairs().map(move |(i, j)| moved(&moved(own, i, self.offsets[i][1]), j, self.offsets[j][1]));
+        along.chain(across)
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = (usize, usize)> {
+        (0..self.offsets.len()).flat_map(|i| (0..i).map(move |j| (i, j)))
+    }
+
     fn next_attempt(self) -> Attempt {
-        let (mut next, place) = (self.own.clone(), self.logliks.len() / 2);
-        if let Some(offsets) = self.offsets.get(place) {
-            next.request.model = moved(&next.request.model, place, offsets[self.logliks.len() % 2]);
+        let mut next = self.own.clone();
+        if let Some(model) = self.models().nth(self.logliks.len()) {
+            next.request.model = model;
         }
         next.with(|it| it.progress.differences = Some(self.into()))
     }
 
-    /// That of a parabola along each parameter, through the point's `own` log-likelihood. Its information is diagonal.
+    /// That of the quadratic through all the points, with the point's `own` log-likelihood.
+    ///
+    /// Later points nearby share it. Without the mixed terms their slopes would be wrong, since parameters are correlated.
     fn gradient(&self, own: f64) -> Gradient {
         let count = self.offsets.len();
         let mut gradient = Gradient {
@@ -77,11 +94,17 @@ impl Differences {
             information: vec![vec![0.0; count]; count],
             ..Gradient::default()
         };
-        for (place, (&[a, b], logliks)) in self.offsets.iter().zip(self.logliks.chunks(2)).enumerate() {
+        let (along, across) = self.logliks.split_at(2 * count);
+        for (place, (&[a, b], logliks)) in self.offsets.iter().zip(along.chunks(2)).enumerate() {
             let secants = [(logliks[0] - own) / a, (logliks[1] - own) / b];
             let half_curvature = (secants[1] - secants[0]) / (b - a);
             gradient.of_logdet.push(-2.0 * (secants[0] - half_curvature * a));
             gradient.information[place][place] = -2.0 * half_curvature;
+        }
+        for ((i, j), both) in self.pairs().zip(across) {
+            let mixed = (both - along[2 * i + 1]) - (along[2 * j + 1] - own);
+            let information = -mixed / (self.offsets[i][1] * self.offsets[j][1]);
+            (gradient.information[i][j], gradient.information[j][i]) = (information, information);
         }
         gradient
     }

@@ -18,7 +18,7 @@ use ledger::{Caller, Demand, EvaluationState, Ledger, Role, Run, Submission};
 use likelihood::{Attempt, Machine, Verdict};
 
 use self::choice::Point;
-pub use self::recent::RecentPoints;
+pub use self::recent::{RecentPoints, for_each};
 use self::smoothing::Answered;
 use super::build::BUILD_MARK;
 use super::pricing;
