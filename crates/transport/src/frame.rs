@@ -22,6 +22,9 @@ pub const MAX_BODY: usize = 129 << 20;
 /// How much of a parcel's head, and of its body, goes in one piece.
 const PIECE: usize = 1 << 20;
 
+/// The head of a [held](Frame::is_held) request. A listener that does not know it passes over it.
+pub(crate) const HELD: Bytes = Bytes::from_static(b"h");
+
 const HEADER: usize = 28;
 /// Holds many small frames; large bodies bypass it.
 const READ_BUFFER: usize = 8 << 10;
@@ -57,6 +60,11 @@ impl Frame {
 
     pub fn beat() -> Self {
         Self::new(Kind::Beat, 0, Bytes::new())
+    }
+
+    /// Whether it is a request whose dialler wants no sign of life until it pings.
+    pub fn is_held(&self) -> bool {
+        self.kind == Kind::Request && self.head == HELD
     }
 
     pub fn size(&self) -> usize {

@@ -22,6 +22,8 @@ pub(crate) struct Pulse {
     since_heard: u32,
     /// Ticks since the oldest frame that nothing has come back for.
     unanswered: Option<u32>,
+    /// Whether all that was sent since the last answer is one [held](Self::excuse) request.
+    is_excused: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -40,10 +42,18 @@ impl Pulse {
 
     pub fn sent(&mut self) {
         self.unanswered.get_or_insert(0);
+        self.is_excused = false;
+    }
+
+    /// Lets the far end hold a request for a second without a sign of life, if it has just answered. Returns whether it may.
+    /// Otherwise the request counts as [sent](Self::sent), so no series of them can hide a silence.
+    pub fn excuse(&mut self) -> bool {
+        self.is_excused = self.since_heard == 0 && self.unanswered.is_none() && !self.is_excused;
+        self.is_excused
     }
 
     pub fn heard(&mut self) {
-        (self.since_heard, self.unanswered) = (0, None);
+        (self.since_heard, self.unanswered, self.is_excused) = (0, None, false);
     }
 
     pub fn silence(&self) -> Duration {
@@ -69,7 +79,10 @@ impl Pulse {
         self.since_heard = self.since_heard.saturating_add(1);
         self.unanswered = self.unanswered.map(|ticks| ticks.saturating_add(1));
         if self.is_in_use() {
-            if self.since_heard.is_multiple_of(PING) { Due::Ping } else { Due::Nothing }
+            // Four ticks can be less than a second.
+            let is_due =
+                if self.is_excused { self.since_heard > PING } else { self.since_heard.is_multiple_of(PING) };
+            if is_due { Due::Ping } else { Due::Nothing }
         } else if self.since_heard < IN_USE {
             Due::Nothing
         } else if self.since_wanted < IDLE {
@@ -97,6 +110,18 @@ mod tests {
         assert_eq!(pulse.silence(), 3 * TICK);
         pulse.heard();
         assert_eq!(pulse.silence(), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_held_request_puts_the_ping_off_until_a_second_is_surely_over_but_only_after_an_answer() {
+        let mut pulse = Pulse::default();
+        pulse.heard();
+        assert!(pulse.excuse());
+        assert!((0..PING).all(|_| pulse.tick() == Due::Nothing));
+        assert_eq!((pulse.tick(), pulse.silence()), (Due::Ping, Duration::ZERO));
+        assert!(!pulse.excuse());
+        pulse.heard();
+        assert!(pulse.excuse() && !pulse.excuse());
     }
 
     #[test]

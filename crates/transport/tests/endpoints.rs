@@ -16,6 +16,7 @@ use transport::{Endpoint, Error, Parcel, Receipt, Secret};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const ECHO: u8 = 1;
+const EMPTY_FRAME: u64 = 28;
 const SECRET: &str = "the cluster's own secret";
 
 async fn endpoint_with(secret: &str) -> Endpoint {
@@ -109,6 +110,31 @@ async fn a_long_poll_blocks_no_other_call_and_keeps_its_connection() {
     assert_eq!(reply.unwrap(), [&a.me().id.to_le_bytes()[..], b"hello"].concat());
     assert_eq!(faults.connections.load(SeqCst), 1);
     assert_eq!(a.call(b.me().address, 9, Bytes::new(), PATIENCE).await, Err(Error::Declined));
+}
+
+#[tokio::test]
+async fn a_long_poll_that_is_held_for_long_keeps_its_connection() {
+    let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
+    echo(&a, b.me().address, "hello").await.unwrap();
+    let poll = a.long_poll(b.me().address, ECHO, "never".into(), Duration::from_secs(4));
+    assert_eq!((poll.await, faults.connections.load(SeqCst)), (Err(Error::TimedOut), 1));
+}
+
+#[tokio::test]
+async fn long_polls_that_follow_each_other_need_nothing_but_their_replies() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    b.serve(2, |_, _| async {
+        sleep(Duration::from_millis(400)).await;
+        Bytes::new()
+    });
+    a.call(b.me().address, 2, Bytes::new(), PATIENCE).await.unwrap();
+    // A poll that begins late gets signs of life as any call does, so this goes on until some are punctual.
+    let are_silent = async || {
+        let before = a.counters().bytes_received;
+        a.long_poll(b.me().address, 2, Bytes::new(), PATIENCE).await.unwrap();
+        a.counters().bytes_received - before == EMPTY_FRAME
+    };
+    timeout(PATIENCE, async { while !are_silent().await {} }).await.expect("each had a sign of life");
 }
 
 #[tokio::test]
