@@ -32,6 +32,44 @@ fn a_key_has_its_effect_once_through_any_node() {
 }
 
 #[test]
+fn an_evaluation_that_can_start_is_logged_with_its_start() {
+    let cluster = Cluster::new(3);
+    let (fit, mut seqs) = (cluster.fit(None), 0..);
+    // Any other entry on its way makes the leader take the two steps apart.
+    eventually("both have one stamp, ten times in a row", || {
+        let has_one_stamp = |seq: u64| {
+            cluster.run(fit, &seq.to_string(), 2);
+            let evaluation = cluster.finish(fit, seq);
+            evaluation.started == Some(evaluation.submitted)
+        };
+        seqs.by_ref().take(10).all(has_one_stamp).then_some(())
+    });
+}
+
+#[test]
+fn submissions_that_race_for_a_place_each_get_their_own_gang() {
+    let cluster = Cluster::new(4);
+    cluster.settle();
+    let fit = cluster.fit(None);
+    for round in 0..30 {
+        let submit = |nodes: usize| {
+            let (key, submission) = (Some(format!("{round} {nodes}")), submission("a", nodes));
+            let submit = async |l: &Ledger| l.submit(&operator(), key.clone(), fit, submission.clone()).await;
+            (eventually("an answer", || cluster.on(nodes, submit).ok()).seq, nodes)
+        };
+        let mut submitted = std::thread::scope(|scope| {
+            [1, 2, 3].map(|nodes| scope.spawn(move || submit(nodes))).map(|it| it.join().unwrap())
+        });
+        submitted.sort_unstable();
+        for (seq, nodes) in submitted {
+            let width = cluster.finish(fit, seq).nodes;
+            // A gang is narrower than was asked for if a member is late.
+            assert!(width <= nodes, "evaluation {seq} asked for {nodes} nodes, and had {width}");
+        }
+    }
+}
+
+#[test]
 fn a_long_poll_ends_with_the_verdict() {
     let cluster = Cluster::new(4);
     let fit = cluster.fit(None);

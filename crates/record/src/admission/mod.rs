@@ -213,7 +213,7 @@ impl Node {
 }
 
 impl Job {
-    fn new(place: Place, demand: Demand) -> Self {
+    pub(crate) fn new(place: Place, demand: Demand) -> Self {
         Self { place, attempts: 1, demand, forced: None, has_started: false, restarts: 0, splits: 0 }
     }
 

@@ -28,7 +28,7 @@ const STEP_BYTES: usize = 160;
 pub struct Series {
     pub owner: String,
     pub dataset: DatasetId,
-    spec: Option<Bytes>,
+    pub spec: Option<Bytes>,
     /// The member last appointed, which may since have gone.
     driver: Option<MemberId>,
     pub(super) state: FitState,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::State;
 use super::runs::{Backlog, Task};
+use super::{Command, Order, Place, State};
 use crate::admission::{self, Job, Node, Queue, Running, Tenant, Want};
 use crate::record::*;
 
@@ -31,6 +31,30 @@ impl State {
             self.queue(fit, backlog, now, if is_held_back { series.settled } else { u64::MAX })
         });
         queues.chain(searches).collect()
+    }
+
+    /// The place that a `command` would give to an evaluation, and its fit's queue after that. Only for a submission to a
+    /// fit that has no other work. It may yet be refused, as for a quota.
+    pub fn queue_after(&self, command: &Command) -> Option<(Place, Queue)> {
+        let (Command::Client { caller, order, .. } | Command::Bearer { caller, order, .. }) = command else {
+            return None;
+        };
+        let &Order::Submit { fit, submission: Submission { demand, nodes, seq, .. }, .. } = order else {
+            return None;
+        };
+        let series = self.check_fit(caller, fit).ok().filter(|_| !self.active.contains_key(&fit))?;
+        let next = series.submitted();
+        let is_its_turn = series.is_open() && seq.map_or(series.spec.is_none(), |seq| seq == next);
+        let job = Job { forced: nodes, ..Job::new((fit, next), demand) };
+        let queue = Queue {
+            jobs: [job].into(),
+            unfinished: 1,
+            submitted: next + 1,
+            want: job.want(),
+            since: self.last_run,
+            ..self.empty_queue(fit)
+        };
+        (is_its_turn && demand.awaits.is_none_or(|seq| seq < series.settled)).then_some((job.place, queue))
     }
 
     /// What would end a new evaluation of this fit, if the fit exists.
