@@ -7,7 +7,6 @@ use axum::Json;
 use axum::response::Response;
 use futures_util::{Stream, TryStreamExt, stream};
 use ledger::{Caller, EvaluationState, FitId, NewSites, Submission, Upload};
-use likelihood::Experience;
 use optimizer::PROMISED;
 use serde::Deserialize;
 
@@ -16,6 +15,7 @@ use super::datasets::{refuse_doubted, refuse_doubted_among};
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
+use super::submitter::Submitter;
 use crate::pricing;
 use crate::records::{self, Asked, Earlier, Saved};
 use crate::{batches, maps, neighbours};
@@ -28,12 +28,10 @@ const LONGEST_REQUEST: usize = 12 << 20;
     request_body = NewEvaluation, responses((status = OK, body = Evaluation)))]
 pub async fn submit(
     app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<FitId>,
-    Key(key): Key,
+    Submitter { caller, key, fit, latest }: Submitter,
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
-    let fit = app.ledger.fit(&caller, id, Duration::ZERO).await?;
+    let fit @ ledger::Fit { id, .. } = fit?;
     // The key comes first: what the request names may have been deleted since it took effect.
     if let Some(key) = key.clone()
         && app.holding.unused_key.lock().is_none()
@@ -53,10 +51,7 @@ pub async fn submit(
         refuse_doubted_among(&sites.doubts, &request.model()?, request.mean.as_ref(), weights.as_slice())
             .map_err(|refusal| api::invalid(format!("in `predict_at`: {}", refusal.message)))?;
     }
-    let earlier = match fit.settled.checked_sub(1).filter(|_| fit.n >= Experience::FEWEST_SITES) {
-        Some(latest) => Earlier::of(&app.ledger.evaluation(&caller, id, latest, Duration::ZERO).await?),
-        None => None,
-    };
+    let earlier = latest.as_ref().and_then(Earlier::of);
     let census = geometry::Census { rows: fit.n, repeats: fit.repeats, checks_labels: fit.checks_labels };
     let machine = app.node.machine;
     let lesson = earlier.clone();
@@ -79,6 +74,8 @@ pub async fn submit(
             (submitted, _) => show(&submitted.inspect(|it| recent.note(it))?).map(Json),
         };
     };
+    // So long a body may have taken a while to come.
+    app.ledger.confirm_token().await?;
     let with = |sites: Upload| Submission { sites: Some(NewSites::File(sites.into())), ..submission.clone() };
     let copies = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;
     show(&copies.record(|sites| app.ledger.submit(&caller, key.clone(), id, with(sites))).await?).map(Json)

@@ -4,7 +4,7 @@ use api::{Code, Error, Shape, invalid};
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::http::{Method, header};
-use ledger::{Caller, Role};
+use ledger::{Caller, Digest, Ledger, Role};
 use serde::de::DeserializeOwned;
 
 use super::app::App;
@@ -38,16 +38,22 @@ pub fn require_operator(caller: &Caller) -> Result<(), ledger::Error> {
 /// Whom the bearer token stands for.
 pub struct Bearer(pub Caller);
 
+impl Bearer {
+    /// The hash of a request's token.
+    pub fn hash(parts: &Parts) -> Result<Digest, Error> {
+        let value =
+            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let token = value.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let missing = || Error::new(Code::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`");
+        Ok(Secrets::hash(token.ok_or_else(missing)?.1.trim()))
+    }
+}
+
 impl FromRequestParts<App> for Bearer {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
-        let value =
-            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let Some((_, token)) = value.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
-            return Err(Error::new(Code::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`"));
-        };
-        let hash = Secrets::hash(token.trim());
+        let hash = Self::hash(parts)?;
         let (caller, hash) = if app.node.secrets.is_operator(&hash) {
             (operator(), None)
         } else {
@@ -62,25 +68,36 @@ impl FromRequestParts<App> for Bearer {
 /// The `Idempotency-Key` header. It must follow a [`Bearer`].
 pub struct Key(pub Option<String>);
 
+impl Key {
+    /// That of a request, which is yet to be [looked up](Self::look_up).
+    pub fn of(parts: &Parts) -> Result<Self, Error> {
+        match parts.headers.get("idempotency-key").map(|key| key.to_str()) {
+            None => Ok(Self(None)),
+            Some(Ok(key)) if (1..=LONGEST_KEY).contains(&key.len()) => Ok(Self(Some(key.to_owned()))),
+            Some(_) => Err(invalid(format!("Idempotency-Key must be 1 to {LONGEST_KEY} ASCII characters"))),
+        }
+    }
+
+    /// Notes in the request's `holding` if no try has used it.
+    pub async fn look_up(&self, ledger: &Ledger, holding: &Holding) -> Result<(), Error> {
+        if let Some(((caller, _), key)) = holding.bearer.get().zip(self.0.clone())
+            && !ledger.is_used(caller, key.clone()).await?
+        {
+            *holding.unused_key.lock() = Some(key);
+        }
+        Ok(())
+    }
+}
+
 impl FromRequestParts<App> for Key {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
-        let key = match parts.headers.get("idempotency-key").map(|key| key.to_str()) {
-            None => return Ok(Self(None)),
-            Some(Ok(key)) if (1..=LONGEST_KEY).contains(&key.len()) => key.to_owned(),
-            Some(_) => {
-                return Err(invalid(format!("Idempotency-Key must be 1 to {LONGEST_KEY} ASCII characters")));
-            }
-        };
-        let holding = Holding::of(&parts.extensions);
-        if parts.method == Method::POST
-            && let Some((caller, _)) = holding.bearer.get()
-            && !app.node.ledger.is_used(caller, key.clone()).await?
-        {
-            *holding.unused_key.lock() = Some(key.clone());
+        let key = Self::of(parts)?;
+        if parts.method == Method::POST {
+            key.look_up(&app.node.ledger, &Holding::of(&parts.extensions)).await?;
         }
-        Ok(Self(Some(key)))
+        Ok(key)
     }
 }
 

@@ -26,6 +26,7 @@ mod runs;
 mod scores;
 mod server;
 mod socket;
+mod submitter;
 mod tables;
 mod tokens;
 mod transfers;

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::submitter::LastSubmission;
 use crate::shares::{Claim, Shares};
 
 /// A new connection has this long to show its token. Without that, a flood would push it out before it could.
@@ -52,6 +53,7 @@ pub struct Pass {
     displaceable: Displaceable,
     kept: Shares,
     claim: Arc<OnceLock<Claim>>,
+    pub last_submission: LastSubmission,
 }
 
 impl Room {
@@ -78,7 +80,8 @@ impl Room {
         let (arrival, displaced) = (self.arrivals.fetch_add(1, Ordering::Relaxed), CancellationToken::new());
         self.displaceable.lock().insert((Standing::Stranger, arrival), (Instant::now(), displaced.clone()));
         let (displaceable, kept) = (self.displaceable.clone(), self.kept.clone());
-        Place { pass: Pass { arrival, displaced, displaceable, kept, claim: Arc::default() }, _permit }
+        let (claim, last_submission) = Default::default();
+        Place { pass: Pass { arrival, displaced, displaceable, kept, claim, last_submission }, _permit }
     }
 
     fn displace(&self) -> bool {

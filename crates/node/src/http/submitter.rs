@@ -1,0 +1,89 @@
+//! What a submission must read from the ledger before it can be priced: its token, its key, its fit, and the fit's latest answer.
+//!
+//! Each read is a round trip to the leader and another to the voters, while the fit's gang waits. An optimizer sends its points
+//! over one connection. So the connection remembers enough of its last submission to ask for all of them at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use api::Error;
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use futures_util::future::OptionFuture;
+use ledger::{Caller, Digest, Evaluation, Fit, FitId};
+use likelihood::Experience;
+use parking_lot::Mutex;
+
+use super::app::App;
+use super::extract::{Bearer, Key, Path};
+use super::room::Pass;
+
+/// A connection's last submission. It only says what to ask the ledger, so it changes no answer.
+#[derive(Clone, Default)]
+pub struct LastSubmission(Arc<Mutex<Option<Submitted>>>);
+
+#[derive(Clone)]
+struct Submitted {
+    token: Digest,
+    /// As the request's `Holding` had it.
+    bearer: (Caller, Option<Digest>),
+    fit: FitId,
+    /// Its place, if the next one is likely to learn from it.
+    teacher: Option<u64>,
+}
+
+/// Who submits, and to what.
+pub struct Submitter {
+    pub caller: Caller,
+    pub key: Option<String>,
+    /// Its absence is reported after any fault of the body.
+    pub fit: Result<Fit, ledger::Error>,
+    /// The last evaluation whose outcome shows, if the fit's evaluations learn from each other.
+    pub latest: Option<Evaluation>,
+}
+
+impl FromRequestParts<App> for Submitter {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
+        let Ok(app) = App::from_request_parts(parts, app).await;
+        let memory =
+            parts.extensions.get().map(|pass: &Pass| pass.last_submission.clone()).unwrap_or_default();
+        let (token, path, key) =
+            (Bearer::hash(parts)?, Path::from_request_parts(parts, &app).await, Key::of(parts));
+        let is_alike = |it: &Submitted| {
+            it.token == token && key.is_ok() && path.as_ref().is_ok_and(|Path(id)| *id == it.fit)
+        };
+        let last = memory.0.lock().take().filter(is_alike);
+        let caller = match &last {
+            // A token always stands for the same caller. If it is no longer in force, reading the fit fails.
+            Some(last) => app.holding.bearer.get_or_init(|| last.bearer.clone()).0.clone(),
+            None => Bearer::from_request_parts(parts, &app).await?.0,
+        };
+        let (Path(id), key) = (path?, key?);
+        let read = |seq| app.ledger.evaluation(&caller, id, seq, Duration::ZERO);
+        let (looked_up, fit, guessed) = tokio::join!(
+            key.look_up(&app.node.ledger, &app.holding),
+            app.ledger.fit(&caller, id, Duration::ZERO),
+            OptionFuture::from(last.and_then(|it| it.teacher).map(read)),
+        );
+        let fit = match fit {
+            Ok(_) | Err(ledger::Error::NotFound(_)) => looked_up.map(|()| fit)?,
+            Err(error) => return Err(error.into()),
+        };
+        let mut latest = None;
+        if let Ok(fit) = &fit {
+            let learns = fit.n >= Experience::FEWEST_SITES;
+            if let Some(seq) = fit.settled.checked_sub(1).filter(|_| learns) {
+                latest = Some(match guessed {
+                    Some(Ok(guessed)) if guessed.seq == seq && guessed.state.is_final() => guessed,
+                    _ => read(seq).await?,
+                });
+            }
+            let teacher = (learns && fit.settled == fit.submitted).then_some(fit.submitted);
+            let bearer = app.holding.bearer.get().cloned();
+            *memory.0.lock() = bearer.map(|bearer| Submitted { token, bearer, fit: id, teacher });
+        }
+        Ok(Self { caller, key: key.0, fit, latest })
+    }
+}
