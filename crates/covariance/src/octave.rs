@@ -21,6 +21,8 @@ pub(crate) const CUBIC_BITS: u32 = 36;
 /// A family is slow, so one longer polynomial is found for this many pieces, and they are cut from it.
 pub(crate) const GROUP: usize = 32;
 pub(crate) const GROUP_TERMS: usize = 15;
+/// A piece is cut from a Taylor series of this many terms.
+const PIECE_TERMS: usize = 7;
 
 /// A power series in the mantissa of the squared distance, about the middle of a group.
 pub(crate) type Series = [f64; GROUP_TERMS];
@@ -82,22 +84,24 @@ impl Piece {
     /// From a Taylor series about the piece's middle, whose constant is `value` plus its first term.
     ///
     /// What is cut from a coefficient goes to lower powers as a Chebyshev polynomial does, the least change.
-    pub fn new(value: f64, mut series: [f64; 7]) -> Self {
-        let cancel = |series: &mut [f64; 7], degree: usize, kept: f64| {
-            let mut term = series[degree] - kept;
-            for step in 1..=degree / 2 {
-                let power = degree - 2 * step;
-                let ratio = ((power + 2) * (power + 1)) as f64 / (4 * step * (degree - step)) as f64;
+    #[inline]
+    pub fn new(value: f64, mut series: [f64; PIECE_TERMS]) -> Self {
+        #[inline(always)]
+        fn cancel<const DEGREE: usize>(series: &mut [f64; PIECE_TERMS], kept: f64) {
+            let mut term = series[DEGREE] - kept;
+            for step in 1..DEGREE / 2 + 1 {
+                let power = DEGREE - 2 * step;
+                let ratio = ((power + 2) * (power + 1)) as f64 / (4 * step * (DEGREE - step)) as f64;
                 term *= -ratio * HALF_WIDTH * HALF_WIDTH;
                 series[power] -= term;
             }
-        };
-        cancel(&mut series, 6, 0.0);
-        cancel(&mut series, 5, 0.0);
+        }
+        cancel::<6>(&mut series, 0.0);
+        cancel::<5>(&mut series, 0.0);
         let quartic = series[4].to_bits() >> CUBIC_BITS;
         let shared = f64::from_bits(series[3].to_bits() & !(u64::MAX >> CUBIC_BITS) | quartic);
-        cancel(&mut series, 4, f64::from_bits(quartic << CUBIC_BITS));
-        cancel(&mut series, 3, shared);
+        cancel::<4>(&mut series, f64::from_bits(quartic << CUBIC_BITS));
+        cancel::<3>(&mut series, shared);
         Self([value + series[0], series[1], series[2], shared])
     }
 }
@@ -117,13 +121,23 @@ pub(crate) fn pieces(factor: f64, value: f64, series: Series) -> [Piece; GROUP] 
     // Kept apart until the end, so that a piece's constant is rounded once.
     let constant = factor * value;
     let remainder = factor.mul_add(value, -constant);
+    let offsets: [f64; GROUP] = std::array::from_fn(piece_offset);
+    let mut moved = series.map(|term| [term; GROUP]);
+    // Horner's rule, repeated, moves the series to the middle of each piece.
+    tile::vectorized(
+        #[inline(always)]
+        || {
+            for power in 0..PIECE_TERMS {
+                for term in (power..GROUP_TERMS - 1).rev() {
+                    for (piece, offset) in offsets.into_iter().enumerate() {
+                        moved[term][piece] += offset * moved[term + 1][piece];
+                    }
+                }
+            }
+        },
+    );
     std::array::from_fn(|piece| {
-        // Horner's rule, repeated, moves the series to the piece's middle.
-        let (mut moved, offset) = (series, piece_offset(piece));
-        let mut terms = std::array::from_fn(|power| {
-            (power..GROUP_TERMS - 1).rev().for_each(|term| moved[term] += offset * moved[term + 1]);
-            factor * moved[power]
-        });
+        let mut terms = std::array::from_fn(|power| factor * moved[power][piece]);
         terms[0] += remainder;
         Piece::new(constant, terms)
     })

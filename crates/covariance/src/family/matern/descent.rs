@@ -5,6 +5,7 @@
 //! on the way down a wrong start is forgotten (Miller's method). The Wronskian with the equation's other solution then
 //! gives `p_0` itself. No transcendental function is needed.
 
+use std::array::from_fn;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
@@ -50,29 +51,62 @@ impl Descent {
         )
     }
 
-    /// `f` and `-t f'` at `t = start * mantissa`.
-    pub fn at(&self, mantissa: f64) -> [Twofold; 2] {
-        vectorized(
+    /// `f` and `-t f'` at `t = start * mantissa`, for each of some `mantissas`.
+    pub fn at<const N: usize>(&self, mantissas: [f64; N]) -> [[Twofold; 2]; N] {
+        let [values, falls] = vectorized(
             #[inline(always)]
-            || sum_series(&self.terms, 1.0 - mantissa / 2.0),
-        )
+            || sum_series(&self.terms, mantissas.map(|mantissa| 1.0 - mantissa / 2.0)),
+        );
+        from_fn(|nth| [values.get(nth), falls.get(nth)])
     }
 
-    /// The Taylor series of `f(start (middle + x))` in `x`.
-    pub fn series<const TERMS: usize>(&self, middle: f64) -> [Twofold; TERMS] {
-        let (mut terms, mut scale) = (self.at(middle), Twofold::from(1.0));
-        let mut series = [Twofold::ZERO; TERMS];
+    /// The Taylor series of `f(start (middle + x))` in `x`, for each of some `middles`.
+    pub fn series<const TERMS: usize, const N: usize>(&self, middles: [f64; N]) -> [[Twofold; TERMS]; N] {
+        let (first, mut series) = (self.at(middles), [[Twofold::ZERO; TERMS]; N]);
         vectorized(
             #[inline(always)]
             || {
-                for (k, coefficient) in series.iter_mut().enumerate() {
-                    *coefficient = terms[0] * scale;
-                    terms = [terms[1], next_term(self.smoothness, self.start * middle, k + 1, terms)];
-                    scale = scale / -middle;
+                let [mut term, mut next] = [0, 1].map(|k| Lanes::<N>::from_fn(|nth| first[nth][k]));
+                let mut scale = Lanes::<N>::from_fn(|_| 1.0.into());
+                for k in 0..TERMS {
+                    let mut coefficients = term;
+                    for (nth, middle) in middles.into_iter().enumerate() {
+                        let two = [term.get(nth), next.get(nth)];
+                        coefficients.set(nth, two[0] * scale.get(nth));
+                        term.set(nth, two[1]);
+                        next.set(nth, next_term(self.smoothness, self.start * middle, k + 1, two));
+                        scale.set(nth, scale.get(nth) / -middle);
+                    }
+                    series.iter_mut().enumerate().for_each(|(nth, own)| own[k] = coefficients.get(nth));
                 }
             },
         );
         series
+    }
+}
+
+/// Numbers that go through the same steps, laid out for vector instructions. Each step of a series waits for the one before,
+/// so eight series take no longer than one.
+#[derive(Clone, Copy)]
+struct Lanes<const N: usize> {
+    hi: [f64; N],
+    lo: [f64; N],
+}
+
+impl<const N: usize> Lanes<N> {
+    #[inline(always)]
+    fn from_fn(number: impl Fn(usize) -> Twofold) -> Self {
+        Self { hi: from_fn(|nth| number(nth).hi), lo: from_fn(|nth| number(nth).lo) }
+    }
+
+    #[inline(always)]
+    fn get(&self, nth: usize) -> Twofold {
+        Twofold { hi: self.hi[nth], lo: self.lo[nth] }
+    }
+
+    #[inline(always)]
+    fn set(&mut self, nth: usize, number: Twofold) {
+        (self.hi[nth], self.lo[nth]) = (number.hi, number.lo);
     }
 }
 
@@ -107,8 +141,8 @@ fn descend(smoothness: f64, mut t: Twofold, steps: usize, ratios: &mut Vec<Twofo
             for step in 0..steps {
                 if step + 1 == ratios.len() {
                     expand_to_half(smoothness, t, ratios[step], &mut terms);
-                    let [value, fall] = sum_series(&terms, 0.5);
-                    ratios.push(fall / value);
+                    let [value, fall] = sum_series(&terms, [0.5]);
+                    ratios.push(fall.get(0) / value.get(0));
                 }
                 t = t * 0.5;
             }
@@ -139,14 +173,20 @@ fn expand_to_half(smoothness: f64, t: Twofold, ratio: Twofold, terms: &mut Vec<T
     }
 }
 
-/// `p_0` and `p_1` at `t (1 - y)`, from the `terms` at `t`.
+/// `p_0` and `p_1` at `t (1 - y)` for each of the `ys`, from the `terms` at `t`.
 #[inline(always)]
-fn sum_series(terms: &[Twofold], y: f64) -> [Twofold; 2] {
-    let (mut value, mut slope) = (Twofold::default(), Twofold::default());
+fn sum_series<const N: usize>(terms: &[Twofold], ys: [f64; N]) -> [Lanes<N>; 2] {
+    let [mut values, mut slopes] = [Lanes { hi: [0.0; N], lo: [0.0; N] }; 2];
     for &term in terms.iter().rev() {
-        (value, slope) = (value * y + term, slope * y + value);
+        for (nth, &y) in ys.iter().enumerate() {
+            slopes.set(nth, slopes.get(nth) * y + values.get(nth));
+            values.set(nth, values.get(nth) * y + term);
+        }
     }
-    [value, slope * (1.0 - y)]
+    for (nth, y) in ys.into_iter().enumerate() {
+        slopes.set(nth, slopes.get(nth) * (1.0 - y));
+    }
+    [values, slopes]
 }
 
 /// The other solution is `t^nu B(t)`, where `B` is a power series with positive terms. As `f(0) = 1`, their

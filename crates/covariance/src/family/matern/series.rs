@@ -7,7 +7,7 @@ use tile::Twofold;
 use super::descent::Descent;
 use crate::expansions::{Expansions, expansion_middle};
 use crate::family::{Curve, NEGLIGIBLE, SERIES_TERMS, Scaled};
-use crate::octave::{GROUP, GROUP_TERMS, Octave, Piece, Series, group_middle, piece_offset, pieces};
+use crate::octave::{GROUP, GROUP_TERMS, Octave, PIECES, Piece, Series, group_middle, piece_offset, pieces};
 
 /// The derivative by the smoothness is a central difference in double-double, with this relative step. The error of
 /// that is below a third of a roundoff (Lemma 23 of `docs/method.md`).
@@ -16,37 +16,37 @@ const STEP: f64 = 1.0 / (1_u64 << 31) as f64;
 /// All pieces are cut from values in double-double, so that their error can be proved.
 pub(super) fn octave(scaled: &Scaled, smoothness: f64, start: Twofold) -> Box<Octave> {
     let descent = |smoothness| Descent::to(smoothness, start);
+    let middles: [_; PIECES / GROUP] = from_fn(group_middle);
     match scaled.curve {
         Curve::Correlation if scaled.is_centred => {
-            let descent = descent(smoothness);
+            let all = descent(smoothness).series(middles);
             Octave::from_groups(|group| {
-                let f: [_; GROUP_TERMS] = descent.series(group_middle(group));
+                let f: [_; GROUP_TERMS] = all[group];
                 let Twofold { hi: value, lo: remainder } = f[0] - 1.0;
                 Some(pieces(scaled.factor, value, from_fn(|k| if k == 0 { remainder } else { f[k].hi })))
             })
         }
         Curve::Correlation => {
-            let (descent, start) = (descent(smoothness), start.hi);
+            let (all, start) = (descent(smoothness).at(middles), start.hi);
             Octave::from_groups(|group| {
-                let middle = group_middle(group);
-                let [value, fall] = descent.at(middle);
+                let (middle, [value, fall]) = (middles[group], all[group]);
                 let series = taylor(smoothness, start, middle, value.hi, -fall.hi / middle);
                 (value.hi >= NEGLIGIBLE)
                     .then(|| expand(smoothness, scaled.factor, start, middle, value, &series))
             })
         }
         Curve::Slope => {
-            let descent = descent(smoothness);
-            of_derivative(scaled, |middle| {
-                let f: [_; GROUP_TERMS + 1] = descent.series(middle);
+            let all = descent(smoothness).series(middles);
+            of_derivative(scaled, |group| {
+                let (middle, f): (_, [_; GROUP_TERMS + 1]) = (middles[group], all[group]);
                 (f[0], from_fn(|k| (f[k + 1] * (middle * (k + 1) as f64) + f[k] * k as f64).hi))
             })
         }
         Curve::ByShape(_) => {
             let step = step(smoothness);
-            let descents = [smoothness - step, smoothness + step].map(descent);
-            of_derivative(scaled, |middle| {
-                let [below, above] = descents.each_ref().map(|it| it.series::<GROUP_TERMS>(middle));
+            let both = [smoothness - step, smoothness + step].map(|it| descent(it).series(middles));
+            of_derivative(scaled, |group| {
+                let [below, above]: [[_; GROUP_TERMS]; 2] = both.each_ref().map(|all| all[group]);
                 (above[0], from_fn(|k| ((above[k] - below[k]) / (2.0 * step)).hi))
             })
         }
@@ -55,13 +55,12 @@ pub(super) fn octave(scaled: &Scaled, smoothness: f64, start: Twofold) -> Box<Oc
 
 /// The same curves in double-double.
 pub(super) fn expansions(curve: Curve, smoothness: f64, start: Twofold) -> Box<Expansions> {
-    let about = precise(curve, smoothness, start);
-    Box::new(from_fn(|part| about(expansion_middle(part))))
+    Box::new(precise(curve, smoothness, start, from_fn(expansion_middle)))
 }
 
 /// See [`LongSeries`](crate::family::LongSeries).
 pub(super) fn long(scaled: &Scaled, start: Twofold, mantissa: f64) -> [Twofold; SERIES_TERMS] {
-    let series: [_; SERIES_TERMS + 1] = precise(scaled.curve, super::order(scaled.shape), start)(mantissa);
+    let [series]: [[_; SERIES_TERMS + 1]; 1] = precise(scaled.curve, super::order(scaled.shape), start, [mantissa]);
     let mut power = Twofold::from(1.0);
     from_fn(|k| {
         let term = series[k] * power - f64::from(k == 0 && scaled.is_centred);
@@ -70,26 +69,27 @@ pub(super) fn long(scaled: &Scaled, start: Twofold, mantissa: f64) -> [Twofold; 
     })
 }
 
-/// A curve's Taylor series in the mantissa, about any mantissa of an octave. The last term of a slope is not whole.
-fn precise<const TERMS: usize>(
+/// A curve's Taylor series in the mantissa, about some `middles` in an octave. The last term of a slope is not whole.
+fn precise<const TERMS: usize, const N: usize>(
     curve: Curve,
     smoothness: f64,
     start: Twofold,
-) -> impl Fn(f64) -> [Twofold; TERMS] {
+    middles: [f64; N],
+) -> [[Twofold; TERMS]; N] {
     let step = if matches!(curve, Curve::ByShape(_)) { step(smoothness) } else { 0.0 };
-    let below = (step > 0.0).then(|| Descent::to(smoothness - step, start));
-    let own = Descent::to(smoothness + step, start);
-    move |middle| {
-        let f: [_; TERMS] = own.series(middle);
+    let series = |smoothness| Descent::to(smoothness, start).series::<TERMS, N>(middles);
+    let (below, own) = ((step > 0.0).then(|| series(smoothness - step)), series(smoothness + step));
+    from_fn(|nth| {
+        let (middle, f) = (middles[nth], own[nth]);
         let next = |k: usize| f.get(k + 1).copied().unwrap_or_default();
-        match below.as_ref().map(|it| it.series::<TERMS>(middle)) {
-            Some(below) => from_fn(|k| (f[k] - below[k]) / (2.0 * step)),
+        match &below {
+            Some(below) => from_fn(|k| (f[k] - below[nth][k]) / (2.0 * step)),
             None if curve == Curve::Slope => {
                 from_fn(|k| next(k) * (middle * (k + 1) as f64) + f[k] * k as f64)
             }
             None => f,
         }
-    }
+    })
 }
 
 /// Adding or subtracting it is exact.
@@ -98,9 +98,9 @@ fn step(smoothness: f64) -> f64 {
 }
 
 /// `at` gives the correlation at the middle of a group, and the derivative's Taylor series there.
-fn of_derivative(scaled: &Scaled, at: impl Fn(f64) -> (Twofold, Series)) -> Box<Octave> {
+fn of_derivative(scaled: &Scaled, at: impl Fn(usize) -> (Twofold, Series)) -> Box<Octave> {
     Octave::from_groups(|group| {
-        let (correlation, mut series) = at(group_middle(group));
+        let (correlation, mut series) = at(group);
         (correlation.hi >= NEGLIGIBLE).then(|| pieces(scaled.factor, std::mem::take(&mut series[0]), series))
     })
 }

@@ -187,13 +187,14 @@ impl Precise {
                     .for_each(|(sum, &term)| *sum += term * profile.factor);
             }
         }
-        let pieces = std::array::from_fn(|piece| {
-            let index = piece * EXPANSIONS / PIECES;
-            Piece::new(
-                expansions[index],
-                1.0 + (piece as f64 + 0.5) / PIECES as f64 - expansion_middle(index),
-            )
-        });
+        let index = |piece: usize| piece * EXPANSIONS / PIECES;
+        let offset =
+            |piece: usize| 1.0 + (piece as f64 + 0.5) / PIECES as f64 - expansion_middle(index(piece));
+        let mut pieces = [Piece::ZERO; PIECES];
+        for (some, first) in pieces.as_chunks_mut().0.iter_mut().zip((0..).step_by(PANEL)) {
+            let own: [usize; PANEL] = std::array::from_fn(|nth| first + nth);
+            *some = Piece::panel(own.map(|piece| &expansions[index(piece)]), own.map(offset));
+        }
         Box::new(Tables { pieces, expansions })
     }
 }

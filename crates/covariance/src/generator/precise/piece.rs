@@ -20,19 +20,30 @@ pub(super) struct Piece(pub Line);
 impl Piece {
     pub const ZERO: Self = Self([0.0; DEGREE + 2]);
 
-    /// From a Taylor series about a point that is `offset` below the piece's middle.
-    pub fn new(mut series: [Twofold; TERMS], offset: f64) -> Self {
+    /// Some pieces, each from a Taylor series about a point that is its offset below the piece's middle.
+    pub fn panel(series: [&[Twofold; TERMS]; PANEL], offsets: [f64; PANEL]) -> [Self; PANEL] {
+        let mut moved: [_; TERMS] =
+            std::array::from_fn(|term| TwofoldColumn::from_fn(|row| series[row][term]));
         tile::vectorized(
             #[inline(always)]
             || {
                 // Horner's rule, repeated, moves the series to the middle.
                 for power in 0..=DEGREE + 1 {
-                    for term in (power..TERMS - 1).rev() {
-                        series[term] += series[term + 1] * offset;
+                    let mut above = moved[TERMS - 1];
+                    for term in moved[power..TERMS - 1].iter_mut().rev() {
+                        for (row, offset) in offsets.into_iter().enumerate() {
+                            above.set(row, term.get(row) + above.get(row) * offset);
+                        }
+                        *term = above;
                     }
                 }
             },
         );
+        std::array::from_fn(|row| Self::new(std::array::from_fn(|term| moved[term].get(row))))
+    }
+
+    /// From a Taylor series about its middle.
+    fn new(mut series: [Twofold; DEGREE + 2]) -> Self {
         // The seventh power goes to the lower ones as a Chebyshev polynomial does, the least change.
         for (power, share) in [(5, 7.0 / 4.0), (3, -7.0 / 8.0), (1, 7.0 / 64.0)] {
             series[power] += series[DEGREE + 1] * (share * HALF_WIDTH.powi((DEGREE + 1 - power) as i32));
