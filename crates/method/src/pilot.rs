@@ -3,16 +3,19 @@
 //! It is Vecchia's approximation on a sample. The sites are cut into cells along a space-filling curve, and a cell is
 //! conditioned on the nearest earlier ones. The tolerance is relative to the log-likelihood, so the sample grows until
 //! that is clearly not zero. A bad guess costs time, never accuracy: the check has the last word.
+//!
+//! Every member of a gang begins it by itself. If it turns out long, they share the rest, with the same bits.
 
 use std::f64::consts::TAU;
+use std::ops::Range;
 use std::sync::Arc;
 
 use covariance::{Mean, SmallFactor, Vector};
-use geometry::stored::{Form, Home, Kinds, Life, Lookup, Record, Rows, Store};
+use geometry::stored::{Form, Home, Kinds, Life, Lookup, Record, Rows, Store, Survey};
 use geometry::{Bounds, Dataset, Paged, Sites};
 use problem::aims::Guess;
 use problem::request::Request;
-use problem::setup::Setup;
+use problem::setup::{Point, Setup};
 use problem::stations::OfStation;
 use problem::transformed::Given;
 use problem::{Cached, Curve, Problem};
@@ -28,8 +31,10 @@ const NEIGHBOURS: usize = 7;
 const GROUP: usize = 64;
 /// The sample starts with this many cells, and doubles.
 const FEWEST_CELLS: usize = 64;
-/// Every node of a gang runs the pilot, so it stops here, after about a tenth of a second.
+/// The pilot stops here, after about a quarter of a second of one core.
 const MOST_CELLS: usize = 4_096;
+/// The messages and tables of a [survey](Whitening) take about as long as this many cells.
+const COST_OF_A_SURVEY: usize = 384;
 /// The sample is large enough once its mean is this many standard errors from zero.
 const CLEAR: f64 = 8.0;
 /// What the approximation itself may lose of the log-likelihood, for each site (`journal/decisions/policy.md`).
@@ -82,7 +87,7 @@ impl Samples {
     /// Those of a stored form, for requests with the mean and the transform of this one.
     pub fn of_stored(form: &Form, request: &Request) -> Self {
         let (form, cells) = (form.clone(), form.sites.div_ceil(CELL));
-        let firsts = Vec::from_iter(Cells::spread(cells).take(MOST_CELLS).map(|cell| (cell * CELL) as u32));
+        let firsts = Vec::from_iter(first_sites(&form));
         let lookup = Sampled { mean: request.mean.clone(), is_transformed: request.model.shift().is_some() };
         let samples = Paged::lazy(firsts.len(), SAMPLES_A_PAGE, move |some| {
             form.look_up(lookup.clone(), firsts[some].to_vec())
@@ -92,7 +97,7 @@ impl Samples {
 
     /// These `kinds` of record, and those that such samples add.
     pub fn kinds(kinds: Kinds) -> Kinds {
-        kinds.lookup::<Sampled>().record::<Centres>()
+        kinds.lookup::<Sampled>().record::<Centres>().record::<SamplesOfPiece>().survey::<Whitening>()
     }
 
     /// How many cells the dataset has.
@@ -147,6 +152,61 @@ impl Lookup for Sampled {
             Sample { sites: problem.dataset().sites().select(&sites), rows, values }
         };
         firsts.iter().map(sample).collect()
+    }
+}
+
+/// The first site of each cell that may be sampled, in the pilot's order.
+fn first_sites(form: &Form) -> impl Iterator<Item = u32> + use<> {
+    Cells::spread(form.sites.div_ceil(CELL)).take(MOST_CELLS).map(|cell| (cell * CELL) as u32)
+}
+
+/// The samples whose cells lie in some sites of a stored form, each with its place in the pilot's order.
+#[derive(Serialize, Deserialize)]
+struct SamplesOfPiece(Sampled, Range<usize>, Home);
+
+impl Record for SamplesOfPiece {
+    type Summary = Vec<(usize, Sample)>;
+    type Page = ();
+    const LIFE: Life = Life::Form;
+
+    fn home(&self) -> Home {
+        self.2
+    }
+
+    fn make(&self, store: &Arc<Store>) -> (Self::Summary, Vec<()>) {
+        let form = Form::of(store);
+        let own = first_sites(&form).enumerate().filter(|&(_, first)| self.1.contains(&(first as usize)));
+        let (places, firsts): (Vec<_>, Vec<_>) = own.unzip();
+        (places.into_iter().zip(self.0.at(&form, &firsts)).collect(), Vec::new())
+    }
+}
+
+/// [Whitens](whiten) all the samples at one point, each where its sites are.
+#[derive(Clone, Serialize, Deserialize)]
+struct Whitening {
+    point: Point,
+    sampled: Sampled,
+    has_unlike_kernels: bool,
+}
+
+impl Survey for Whitening {
+    type Part = Vec<(usize, Whitened)>;
+    type Total = Vec<Whitened>;
+    const LIFE: Life = Life::Run;
+
+    fn of_piece(&self, form: &Form, sites: Range<usize>) -> Self::Part {
+        let home = form.home(sites.start / form.piece);
+        let samples = form.store.summary(&SamplesOfPiece(self.sampled.clone(), sites, home));
+        self.point.with_setup(form, |setup, _| {
+            let whiten = |sample| whiten(setup, self.has_unlike_kernels, sample, None);
+            samples.iter().map(|(place, sample)| (*place, whiten(sample))).collect()
+        })
+    }
+
+    fn total(&self, _: &Form, parts: Vec<Self::Part>) -> Self::Total {
+        let mut all = parts.concat();
+        all.sort_unstable_by_key(|&(place, _)| place);
+        all.into_iter().map(|(_, whitened)| whitened).collect()
     }
 }
 
@@ -242,6 +302,7 @@ impl Cells {
 }
 
 /// A few neighbouring sites whose matrix is not positive definite in double, so that the whole one is not either.
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Singular {
     /// The dataset's row at which the pivot failed.
     pub row: usize,
@@ -254,6 +315,8 @@ pub struct Pilot<'a> {
     samples: Arc<Samples>,
     /// Those of each sample, if its sites are stored stations.
     stations: Paged<Vec<OfStation>>,
+    /// The members of the gang.
+    nodes: usize,
 }
 
 impl<'a> Pilot<'a> {
@@ -271,18 +334,24 @@ impl<'a> Pilot<'a> {
                 samples.iter().map(|it| all.by_ref().take(it.rows.len()).collect()).collect()
             });
         }
-        Self { dataset: problem.dataset(), setup, samples, stations }
+        Self { dataset: problem.dataset(), setup, samples, stations, nodes: 1 }
+    }
+
+    /// For a member of a gang of so many `nodes`.
+    pub fn in_gang_of(self, nodes: usize) -> Self {
+        Self { nodes, ..self }
     }
 
     /// The size of the log-likelihood, and how well the model fits.
     pub fn guess(&self) -> Result<Guess, Singular> {
         let (mut cells, all) = (0..self.samples.cells(), self.samples.cells());
-        let (mut terms, mut squares) = (Vec::new(), 0.0);
+        let (mut terms, mut squares, mut surveyed) = (Vec::new(), 0.0, None::<Vec<Whitened>>);
         let within = self.setup.within.as_ref().map_or(0.0, |within| (within.constant() + within.gram[0]).hi);
         let constant = libm::log(TAU) + self.setup.log_scale() + within / self.dataset.len() as f64;
         loop {
             for cell in cells.by_ref().take(terms.len().max(FEWEST_CELLS)) {
-                let [log_variance, square] = self.whiten(cell)?;
+                let [log_variance, square] =
+                    surveyed.as_ref().map_or_else(|| self.whiten(cell), |all| all[cell])?;
                 terms.push(-0.5 * (constant + log_variance + square));
                 squares += square;
             }
@@ -299,7 +368,23 @@ impl<'a> Pilot<'a> {
                     misfit: squares / count,
                 });
             }
+            let needed =
+                ((count * (CLEAR * error / size).powi(2)) as usize).min(MOST_CELLS).next_power_of_two();
+            surveyed = surveyed.or_else(|| self.survey(needed.saturating_sub(terms.len())));
         }
+    }
+
+    /// All the samples, whitened by the gang, if that is quicker than to whiten so many `cells` here.
+    fn survey(&self, cells: usize) -> Option<Vec<Whitened>> {
+        let setup = self.setup;
+        // The means of stations lie with their rows, all over the gang.
+        let form = setup.form.as_ref().filter(|_| setup.merged.is_none())?;
+        let sampled =
+            Sampled { mean: setup.design.mean().clone(), is_transformed: setup.model.shift().is_some() };
+        let whitening =
+            Whitening { point: setup.point(), sampled, has_unlike_kernels: setup.has_unlike_kernels };
+        (cells > COST_OF_A_SURVEY + MOST_CELLS / self.nodes.min(form.boxes.len()))
+            .then(|| form.survey(whitening))
     }
 
     /// The mean diagonal entry of the inverse: how much an error in the matrix is magnified.
@@ -308,42 +393,16 @@ impl<'a> Pilot<'a> {
         for cell in 0..self.samples.cells().min(FEWEST_CELLS / 2) {
             let order = self.sample(cell);
             let mut inverse = Dense::from_fn(order.rows.len(), order.rows.len(), |r, c| f64::from(r == c));
-            self.solve(&order, &mut inverse)?;
+            solve(self.setup, self.setup.has_unlike_kernels, &order, &mut inverse)?;
             trace += inverse.strip_squares().iter().sum::<f64>();
             sites += order.rows.len();
         }
         Ok(trace / sites as f64)
     }
 
-    /// The means over a cell's sites of their conditional variances' logarithms, and of their whitened values' squares.
-    /// The first includes what any Jacobian adds to `-2 loglik`.
-    fn whiten(&self, cell: usize) -> Result<[f64; 2], Singular> {
-        let order = self.sample(cell);
-        let width = order.values.len() / order.rows.len();
-        let given = |site: usize| &order.values[site * width..][..width];
-        // A sample has the values of rows, and not the means of stations.
-        let value = |site: usize| match (&self.setup.merged, self.setup.design.logs()) {
-            (Some(merged), _) => match self.stations.get(cell) {
-                Some(stations) => stations[site].mean / self.setup.unit(),
-                None => merged.mean(0, order.rows[site] as usize),
-            },
-            (None, Some(logs)) => {
-                logs.residual(Vector::Log, given(site).iter().copied()).0 / self.setup.unit()
-            }
-            (None, None) => order.values[site] / self.setup.unit(),
-        };
-        let logarithm = |site: usize| match self.setup.merged.is_none() && self.setup.design.logs().is_some()
-        {
-            true => self.setup.covariance.model().to_gaussian(given(site)[0]),
-            false if !self.stations.is_empty() => self.stations[cell][site].logs,
-            false => self.setup.jacobian(order.rows[site..=site].iter()).map_or(0.0, |sums| sums.logs.hi),
-        };
-        let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
-        let pivots = self.solve(&order, &mut whitened)?;
-        let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
-        let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
-        let log_variance = mean(&|site| 2.0 * (libm::log(pivots[site]) + logarithm(site)));
-        Ok([log_variance, mean(&|site| whitened.get(0, site).powi(2))])
+    fn whiten(&self, cell: usize) -> Whitened {
+        let stations = self.stations.get(cell).map(Vec::as_slice);
+        whiten(self.setup, self.setup.has_unlike_kernels, &self.sample(cell), stations)
     }
 
     fn sample(&self, cell: usize) -> Sample {
@@ -353,27 +412,66 @@ impl<'a> Pilot<'a> {
         }
         sample
     }
+}
 
-    /// Multiplies `sides` by the inverse of the transpose of a sample's factor, and returns that factor's diagonal.
-    fn solve(&self, sample: &Sample, sides: &mut Dense) -> Result<Vec<f64>, Singular> {
-        let (n, singular) = (sample.rows.len(), |site: usize| Singular { row: sample.rows[site] as usize });
-        let mut tile = self.setup.covariance.tile(&sample.sites, 0..n, 0..n);
-        if !self.setup.has_unlike_kernels {
-            factor(&mut tile).map_err(singular)?;
-            let factor = Original::new(tile, Precision::F64);
-            sides.solve_transposed(factor.whole());
-            return Ok((0..n).map(|site| factor.whole().get(site, site)).collect());
-        }
-        // Several times as slow, but with the same bits on every CPU.
-        let entry = |r: usize, c| if r < n { tile.get(r, c) } else { sides.get(r - n, c) };
-        let leading = |rows, order| {
-            let is_sound =
-                |it: &SmallFactor| (0..order).all(|site| it.row(site)[site].powi(2) >= LEAST_PIVOT);
-            SmallFactor::new(rows, order, entry).filter(is_sound)
-        };
-        let failed = || (0..n).find(|&site| leading(site + 1, site + 1).is_none()).unwrap_or(n - 1);
-        let factor = leading(n + sides.rows(), n).ok_or_else(|| singular(failed()))?;
-        *sides = Dense::from_fn(sides.rows(), n, |r, c| factor.row(n + r)[c]);
-        Ok((0..n).map(|site| factor.row(site)[site]).collect())
+/// The means over a cell's sites of their conditional variances' logarithms, and of their whitened values' squares.
+/// The first includes what any Jacobian adds to `-2 loglik`.
+type Whitened = Result<[f64; 2], Singular>;
+
+/// `stations` are those of the sample, if its sites are stored stations.
+fn whiten(
+    setup: &Setup,
+    has_unlike_kernels: bool,
+    order: &Sample,
+    stations: Option<&[OfStation]>,
+) -> Whitened {
+    let width = order.values.len() / order.rows.len();
+    let given = |site: usize| &order.values[site * width..][..width];
+    // A sample has the values of rows, and not the means of stations.
+    let value = |site: usize| match (&setup.merged, setup.design.logs()) {
+        (Some(merged), _) => match stations {
+            Some(stations) => stations[site].mean / setup.unit(),
+            None => merged.mean(0, order.rows[site] as usize),
+        },
+        (None, Some(logs)) => logs.residual(Vector::Log, given(site).iter().copied()).0 / setup.unit(),
+        (None, None) => order.values[site] / setup.unit(),
+    };
+    let logarithm = |site: usize| match setup.merged.is_none() && setup.design.logs().is_some() {
+        true => setup.covariance.model().to_gaussian(given(site)[0]),
+        false if let Some(stations) = stations => stations[site].logs,
+        false => setup.jacobian(order.rows[site..=site].iter()).map_or(0.0, |sums| sums.logs.hi),
+    };
+    let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
+    let pivots = solve(setup, has_unlike_kernels, order, &mut whitened)?;
+    let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
+    let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
+    let log_variance = mean(&|site| 2.0 * (libm::log(pivots[site]) + logarithm(site)));
+    Ok([log_variance, mean(&|site| whitened.get(0, site).powi(2))])
+}
+
+/// Multiplies `sides` by the inverse of the transpose of a sample's factor, and returns that factor's diagonal.
+fn solve(
+    setup: &Setup,
+    has_unlike_kernels: bool,
+    sample: &Sample,
+    sides: &mut Dense,
+) -> Result<Vec<f64>, Singular> {
+    let (n, singular) = (sample.rows.len(), |site: usize| Singular { row: sample.rows[site] as usize });
+    let mut tile = setup.covariance.tile(&sample.sites, 0..n, 0..n);
+    if !has_unlike_kernels {
+        factor(&mut tile).map_err(singular)?;
+        let factor = Original::new(tile, Precision::F64);
+        sides.solve_transposed(factor.whole());
+        return Ok((0..n).map(|site| factor.whole().get(site, site)).collect());
     }
+    // Several times as slow, but with the same bits on every CPU.
+    let entry = |r: usize, c| if r < n { tile.get(r, c) } else { sides.get(r - n, c) };
+    let leading = |rows, order| {
+        let is_sound = |it: &SmallFactor| (0..order).all(|site| it.row(site)[site].powi(2) >= LEAST_PIVOT);
+        SmallFactor::new(rows, order, entry).filter(is_sound)
+    };
+    let failed = || (0..n).find(|&site| leading(site + 1, site + 1).is_none()).unwrap_or(n - 1);
+    let factor = leading(n + sides.rows(), n).ok_or_else(|| singular(failed()))?;
+    *sides = Dense::from_fn(sides.rows(), n, |r, c| factor.row(n + r)[c]);
+    Ok((0..n).map(|site| factor.row(site)[site]).collect())
 }

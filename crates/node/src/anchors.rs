@@ -16,7 +16,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
 use ledger::{Caller, Ledger, OwnerId, Role, Run};
-use likelihood::{Attempt, Predictors};
+use likelihood::{Attempt, Cached, Predictors, Problem};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -44,6 +44,17 @@ enum Ask {
 impl Question for Ask {
     const SERVICE: Service = Service::Predictors;
     type Answer = Option<Named>;
+}
+
+/// The predictors that a problem's last run had. They stay with the problem, and so give way when memory is short. Their
+/// checksum is taken again for each run.
+#[derive(Default)]
+struct Decoded(Mutex<Option<Arc<Predictors>>>);
+
+impl Cached for Decoded {
+    fn heap_bytes(&self) -> usize {
+        self.0.lock().as_deref().map_or(0, Predictors::heap_bytes)
+    }
 }
 
 #[derive(Clone)]
@@ -96,17 +107,27 @@ impl Anchors {
     pub async fn supply(
         &self,
         ledger: &Ledger,
-        run: &Run,
+        (run, problem): (&Run, &Problem),
         attempt: &mut Attempt,
     ) -> Result<bool, ledger::Error> {
+        let decoded = problem.cached(|_| true, Decoded::default);
+        let last = decoded.0.lock().take();
         let Some(likelihood::Wanted { seq, checksum }) = attempt.wanted_predictors() else { return Ok(true) };
+        let mut supply = |predictors: Arc<Predictors>| {
+            let is_wanted = attempt.supply_predictors(predictors.clone());
+            *decoded.0.lock() = is_wanted.then_some(predictors);
+            is_wanted
+        };
+        if last.filter(|_| self.find(checksum).is_some()).is_some_and(&mut supply) {
+            return Ok(true);
+        }
         let mut will_do = async |file: File| {
             let read = move || {
                 let mut bytes = Vec::new();
                 io::copy(&mut file.verified.reader(), &mut bytes).ok()?;
-                postcard::from_bytes(&bytes).ok()
+                postcard::from_bytes::<Predictors>(&bytes).ok()
             };
-            blocking(read).await.is_some_and(|predictors| attempt.supply_predictors(predictors))
+            blocking(read).await.is_some_and(|predictors| supply(predictors.into()))
         };
         if let Some(file) = self.find(checksum)
             && will_do(file).await

@@ -86,7 +86,7 @@ async fn prepare_within(
             AssertUnwindSafe(maps::reuse(node, (run, &mut allotment), lease, attempt)).catch_unwind();
         return Ok(Err(verdict.await.unwrap_or_else(|_| Ok(Verdict::Refused(crashed())))?.into()));
     }
-    if !node.anchors.supply(&node.ledger, run, &mut attempt).await? {
+    if !node.anchors.supply(&node.ledger, (run, &lease.problem), &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
     }
     if records::decode::<Asked>(&run.request).is_ok_and(|it| it.neighbours.is_some()) {

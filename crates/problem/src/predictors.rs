@@ -144,6 +144,11 @@ impl Predictors {
         tile::checksum(&blocks.chain([tile::checksum(&self.grains)]).collect_vec())
     }
 
+    /// About how much memory they take.
+    pub fn heap_bytes(&self) -> usize {
+        self.blocks().map(|block| size_of::<OfBlock>() + size_of_val(&*block.0)).sum()
+    }
+
     fn blocks(&self) -> impl Iterator<Item = &OfBlock> {
         self.levels.iter().flatten()
     }

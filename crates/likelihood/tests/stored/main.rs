@@ -5,6 +5,7 @@ mod common;
 mod members;
 mod models;
 mod order;
+mod pilot;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

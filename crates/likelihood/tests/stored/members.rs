@@ -13,7 +13,7 @@ pub struct Members {
     parts: Vec<(Vec<u8>, usize)>,
     recipe: Recipe,
     stores: Mutex<Vec<Arc<Store>>>,
-    asked: AtomicUsize,
+    pub asked: AtomicUsize,
     /// Whenever so many more records have been asked for, the member that is asked loses all that it has.
     pub loses_every: AtomicUsize,
     /// Whether a bit flips in each answer.
