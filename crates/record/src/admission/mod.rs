@@ -63,7 +63,7 @@ const RECALL_FRACTION: u64 = 8;
 /// And only if that time is at least this many milliseconds. A shorter run is soon out of the way.
 const SHORTEST_RECALLED: u64 = 1_000;
 /// Fits that arrive within this many milliseconds of each other are one burst, and divide the nodes between their first points.
-const BURST: u64 = 2_000;
+const BURST: u64 = 4_000;
 /// An attempt that cuts have made start over so often gets as few nodes as can hold it. A lone node needs no links.
 const SPLITS_BEFORE_NARROWING: u8 = 4;
 
@@ -358,9 +358,9 @@ fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> 
             if job.forced.is_none() && width > share.of_fit && width > narrower() {
                 let milliseconds = job.demand.work / narrower() as u64;
                 let is_young = milliseconds >= SHORTEST_RECALLED && age < milliseconds / RECALL_FRACTION;
-                // A wide first point begins by ordering its sites, so it has less to lose than its age suggests.
+                // A first point takes twice its forecast. Until it is half done, it loses less by starting again than by sharing nodes.
                 let is_of_burst = queue.submitted == 1 && width >= moves::WIDE;
-                if is_young || is_of_burst && age < BURST.min(job.milliseconds_on(width) / 2) {
+                if is_young || is_of_burst && age < BURST.min(job.milliseconds_on(width)) {
                     recalled.insert(run);
                     queue.jobs.push_front(job);
                     *held -= width;
