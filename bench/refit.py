@@ -79,7 +79,8 @@ def main() -> None:
 
     seconds = np.array([time.seconds for time in times])
     crowded = float(constant("CROWDED_SITES")[1])
-    for_each_byte = np.array([max(it.nodes - uncrowded, 0) * min(crowded / it.sites, 1) / NETWORK for it in times])
+    sites, nodes = np.array([time.sites for time in times]), np.array([time.nodes for time in times])
+    for_each_byte = np.maximum(nodes - uncrowded, 0) * np.minimum(crowded / sites, sites / crowded) / NETWORK
     rest = np.array([forecast(options.binary, time) for time in times]) - float(crowding[1]) * for_each_byte
     # Least squares of the relative errors.
     terms = np.column_stack([rest, for_each_byte]) / seconds[:, None]

@@ -55,7 +55,7 @@ const NOTE_SECONDS: f64 = 0.003;
 /// [`UNCROWDED`] delays the gang as long as these bytes would take. `bench/refit.py` fits it.
 const CROWDING_BYTES: f64 = 2.0e6;
 const UNCROWDED: f64 = 16.0;
-/// More sites than these even out between the nodes, and the delay falls in proportion.
+/// That is for so many sites. The delay falls in proportion for fewer, which are less work, and for more, which even out.
 const CROWDED_SITES: f64 = 800e3;
 /// The rotations and the moments of the basis, and the audit's tables, for each site. A node has those of its own sites and
 /// round them.
@@ -191,5 +191,5 @@ fn seconds(
         / flops
         + (bytes_moved(shape, vectors, product) / nodes + WAITING_BYTES * doublings) / network
         + NOTE_SECONDS * (nodes - 1.0)
-        + CROWDING_BYTES * (nodes - UNCROWDED).max(0.0) * (CROWDED_SITES / n).min(1.0) / network
+        + CROWDING_BYTES * (nodes - UNCROWDED).max(0.0) * (CROWDED_SITES / n).min(n / CROWDED_SITES) / network
 }

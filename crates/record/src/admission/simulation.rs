@@ -198,6 +198,7 @@ impl World {
 #[test]
 fn twelve_who_arrive_together_divide_the_nodes_at_once_and_then_stay() {
     let mut world = World::new(MEMBERS, 12, 49, MEASURED);
+    world.analysts.iter_mut().for_each(|(fit, analyst)| analyst.asks_at = 2 * fit);
     let first = world.run(13);
     assert!(first.answers >= 12 && first.longest_wait <= 12.0 && first.moves == 0);
     assert!(world.widths().iter().all(|width| (33..=49).contains(width)) && !world.shares_a_node());

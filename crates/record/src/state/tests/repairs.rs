@@ -54,6 +54,19 @@ fn an_idle_node_that_has_the_data_inherits_first_and_a_silent_one_never() {
 }
 
 #[test]
+fn a_new_leader_reads_a_fits_gang_off_its_run_with_a_joiner_in_the_lost_place() {
+    let mut state = State::sample(5);
+    let run = state.launch(&[3, 1, 2]);
+    state.take(Command::Evict(vec![1])).unwrap();
+    let mut nodes = state.nodes();
+    nodes[3].datasets = vec![1];
+    state.repair_among(run, nodes);
+    let mut queues = state.queues(0);
+    crate::admission::History::default().complete(&mut queues, |_| true, std::time::Instant::now());
+    assert_eq!(queues[0].last_gang, [3, 5, 2]);
+}
+
+#[test]
 fn a_less_busy_node_inherits_all_from_a_gang_whose_members_have_other_runs() {
     let mut state = State::sample(4);
     let [run, _] = [&[1, 2, 3][..], &[2, 3, 4]].map(|gang| state.launch(gang));
