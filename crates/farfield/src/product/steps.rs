@@ -20,17 +20,6 @@ const REMADE: usize = 192;
 /// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
 const HANDED_OVER: usize = 256;
 
-/// A region's product, without what the unions above it give.
-pub struct Begun {
-    region: usize,
-    x: Doubles,
-    y: Doubles,
-    wanted: Wanted,
-    /// The polynomials that are yet to be added to `y`.
-    by_cluster: FxHashMap<Id, Expansion>,
-    charges: FxHashMap<Id, Charges>,
-}
-
 impl Operator {
     pub(super) fn passing<'a>(&'a self, vectors: &'a dyn Vectors) -> &'a super::Passing {
         vectors.passing().unwrap_or(&self.passing)
@@ -130,15 +119,11 @@ impl Operator {
         vectors: &dyn Vectors,
         distant: &dyn Fn(usize) -> &'a [f64],
     ) -> Option<Product> {
-        self.complete(self.begin(region, vectors)?, distant)
-    }
-
-    /// Most of the work of [that](Self::multiply): what the region's own pairs give.
-    pub fn begin(&self, region: usize, vectors: &dyn Vectors) -> Option<Begun> {
         let (pairs, mut charges) = (self.pairs_to_multiply(region), FxHashMap::default());
         let (wanted, mut sources) = (self.written(region, &pairs), self.sources(region, &pairs, [], vectors));
         let (mut polynomials, mut y) =
             (self.polynomials(&wanted), Doubles::zeros(self.tree.run(region).len() * self.width));
+        self.inherit((region, 0), distant, &mut polynomials, &mut charges);
         self.multiply_pairs(
             (region, 0),
             &pairs,
@@ -146,20 +131,11 @@ impl Operator {
             (&mut polynomials, &mut y),
             &mut charges,
         );
-        let (x, by_cluster) = (sources.remove(&region)?.into_rows(), polynomials.by_cluster);
-        Some(Begun { region, x, y, wanted, by_cluster, charges })
-    }
-
-    /// The rest of it.
-    pub fn complete<'a>(&self, begun: Begun, distant: &dyn Fn(usize) -> &'a [f64]) -> Option<Product> {
-        let Begun { region, x, mut y, wanted, by_cluster, mut charges } = begun;
-        let mut polynomials = Polynomials { by_cluster, ..self.polynomials(&wanted) };
-        self.inherit((region, 0), distant, &mut polynomials, &mut charges);
         polynomials.hand_down(Id::of_part(region), None, &mut y);
         let (errors, run) = (self.errors(region, &mut charges)?, self.tree.run(region));
         let rows = |id: Id| if self.tree.is_union(id) { 0..run.len() } else { self.tree.within_region(id) };
         let squares = charges.iter().map(|(&id, it)| (rows(id), [it.squares, it.rounded_squares])).collect();
-        Some(Product { x, y, errors, squares })
+        Some(Product { x: sources.remove(&region)?.into_rows(), y, errors, squares })
     }
 
     /// The clusters of a region that its pairs, and the unions above it, give polynomials to.
