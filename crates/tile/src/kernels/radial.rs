@@ -12,13 +12,15 @@ use super::simd::{Complexes, Isa, Solving, Vector};
 use super::unroll;
 use crate::{Aligned, PANEL};
 
-/// One more than the highest degree.
-const ORDER: usize = 20;
+/// One more than the highest degree of a cell's terms.
+const SIDE: usize = 20;
+/// One more than the highest degree of a product of two terms.
+const ORDER: usize = 22;
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
 /// The most terms of the second cell that are summed together.
 const GROUP: usize = 8;
-const TERMS: usize = Radial::terms(ORDER);
+const TERMS: usize = Radial::terms(SIDE);
 
 /// One moment of each of four variables: its real part, and then its imaginary part.
 type Four = [f64; 2 * QUAD];
@@ -52,6 +54,8 @@ static OFFSETS: [u32; TERMS] = {
 pub struct Facing {
     /// The degrees of two terms add up to less than this.
     pub order: usize,
+    /// For the rows and for the columns, a term's own degree is less than this, which is at most the order.
+    pub sides: [usize; 2],
     /// Each derivative by the squared distance, at the centres, times that power of the squared distance.
     pub derivatives: [f64; ORDER],
     /// The squared tangent of half the angle between the centres. Zero in the plane.
@@ -92,6 +96,8 @@ impl Default for Radial {
 impl Radial {
     /// The highest [order](Facing::order).
     pub const MOST_ORDER: usize = ORDER;
+    /// The highest of the [sides](Facing::sides). A cell has the moments below this degree.
+    pub const MOST_SIDE: usize = SIDE;
 
     /// How many terms have a degree below this.
     pub const fn terms(order: usize) -> usize {
@@ -104,10 +110,10 @@ impl Radial {
     }
 
     /// Asks for the moments that an [expansion](Self::expand) will read first, so that they arrive while its coefficients are made.
-    pub fn prefetch(order: usize, moments: [&RadialMoments; 2], mask: Mask) {
-        for (moments, wanted) in moments.into_iter().zip(sides(mask)) {
+    pub fn prefetch(degrees: [usize; 2], moments: [&RadialMoments; 2], mask: Mask) {
+        for ((moments, wanted), degree) in moments.into_iter().zip(sides(mask)).zip(degrees) {
             if let Some((quad, _)) = moments.iter().zip(wanted).find(|it| it.1) {
-                quad[..Self::terms(order)].iter().for_each(|four| into_l2(four));
+                quad[..Self::terms(degree)].iter().for_each(|four| into_l2(four));
             }
         }
     }
@@ -119,7 +125,10 @@ impl Radial {
         moments: [&[[Four; TERMS]]; 2],
         to: (&mut [Quad; PANEL], Mask),
     ) {
-        assert!((1..=ORDER).contains(&facing.order));
+        assert!(
+            facing.order <= ORDER
+                && facing.sides.iter().all(|side| (1..=facing.order.min(SIDE)).contains(side))
+        );
         Family::current().run(Expanding { room: self, facing, moments, quads: to.0, mask: to.1 });
     }
 
@@ -131,13 +140,14 @@ impl Radial {
         mask: Mask,
         room: &mut [Quad; PANEL],
     ) -> Quad {
-        let (mut summed, terms) = (std::mem::take(&mut self.summed), Self::terms(facing.order));
+        let mut summed = std::mem::take(&mut self.summed);
         summed.resize_with(2, || Aligned([[0.0; 2 * QUAD]; TERMS]));
         crate::vectorized(
             #[inline(always)]
             || {
-                for ((Aligned(sums), [a, b, c, d]), wanted) in summed.iter_mut().zip(moments).zip(sides(mask))
-                {
+                for (side, Aligned(sums)) in summed.iter_mut().enumerate() {
+                    let ([a, b, c, d], wanted, terms) =
+                        (moments[side], sides(mask)[side], Self::terms(facing.sides[side]));
                     // A quad that is not wanted is read as the first that is, so that it need not be fetched.
                     let (all, first) = ([a, b, c, d], wanted.iter().position(|&it| it).unwrap_or(0));
                     let quad = |nth: usize| {
@@ -160,7 +170,7 @@ impl Radial {
     pub fn sizes(derivatives: &[f64; ORDER], curvature: f64) -> [[f64; ORDER]; ORDER] {
         let (mut sums, mut weights, mut row) =
             ([[0.0; ORDER]; ORDER], [[1.0; ORDER / 2]; ORDER], *derivatives);
-        for &[m, k] in &EXPONENTS[1..] {
+        for (m, k) in (1..ORDER).flat_map(|degree| (0..=degree / 2).map(move |k| (degree - 2 * k, k))) {
             let (lower, by) = if k > 0 { (weights[m][k - 1], k * (m + k)) } else { (weights[m - 1][0], m) };
             weights[m][k] = lower / by as f64;
         }
@@ -198,9 +208,9 @@ fn laplacian(n: usize, curvature: f64) -> [f64; 2] {
 #[repr(C, align(64))]
 struct Turn {
     /// By `m`.
-    powers: [[f64; 2]; ORDER],
+    powers: [[f64; 2]; SIDE],
     /// By `k`, the powers of its squared size.
-    squares: [f64; ORDER / 2],
+    squares: [f64; SIDE / 2],
 }
 
 impl Turn {
@@ -293,9 +303,10 @@ impl Expanding<'_> {
     /// Writes the local expansion of the quads of `rows` that fill `W` vectors. `G` terms are translated together.
     #[inline(always)]
     fn translate<I: Isa, const W: usize, const G: usize>(&mut self, _: I, rows: [usize; 2]) {
-        let (Radial { coefficients, sums, turns, .. }, order) = (&mut *self.room, self.facing.order);
+        let (Radial { coefficients, sums, turns, .. }, &Facing { order, sides, .. }) =
+            (&mut *self.room, self.facing);
         let (terms, [turned, local]) =
-            (Radial::terms(order), sums.0.each_mut().map(|it| it.as_mut_ptr().cast::<[I::Double; W]>()));
+            (Radial::terms(sides[1]), sums.0.each_mut().map(|it| it.as_mut_ptr().cast::<[I::Double; W]>()));
         let mut given = [std::ptr::null::<f64>(); W];
         for (nth, given) in given.iter_mut().enumerate() {
             let lane = nth * I::Double::LANES;
@@ -306,7 +317,7 @@ impl Expanding<'_> {
         unsafe {
             'all: {
                 unroll!(degree in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
-                    if degree >= order {
+                    if degree >= sides[0] {
                         break 'all;
                     }
                     for k in 0..degree / 2 + 1 {
@@ -320,6 +331,7 @@ impl Expanding<'_> {
             }
             let translation = Translation {
                 order,
+                side: sides[0],
                 table: coefficients.as_ptr().cast(),
                 from: turned,
                 to: local,
@@ -366,7 +378,7 @@ impl Expanding<'_> {
         [nth, count]: [usize; 2],
         columns: [(usize, usize); C],
     ) {
-        let (mut term, mut given) = (Radial::terms(self.facing.order), [std::ptr::null::<f64>(); C]);
+        let (mut term, mut given) = (Radial::terms(self.facing.sides[1]), [std::ptr::null::<f64>(); C]);
         for (given, (c, lane)) in given.iter_mut().zip(columns) {
             *given = self.moments[1][c].as_flattened()[lane..].as_ptr();
         }
@@ -415,7 +427,7 @@ impl Expanding<'_> {
             unsafe {
                 let lane = |number| I::Lane::splat(number);
                 let [mut first, mut second] = [lane(table[0][power - 1][0]), lane(table[1][power - 1][0])];
-                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17] {
+                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                     if n >= order - 2 * power {
                         continue 'powers;
                     }
@@ -450,7 +462,7 @@ impl Expanding<'_> {
                     let (corner, mut own) =
                         (table.add(2 * POWERS * (ORDER + 1) * b + first), I::Double::load(given));
                     'row: {
-                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21] {
                             if apart >= left - 2 * b {
                                 break 'row;
                             }
@@ -477,6 +489,8 @@ impl Expanding<'_> {
 /// From `W` vectors of each turned moment of the rows, to the same of their local expansion.
 struct Translation<'a, V, const W: usize> {
     order: usize,
+    /// That of the rows.
+    side: usize,
     table: *const f64,
     from: *const [V; W],
     to: *mut [V; W],
@@ -496,11 +510,11 @@ impl<V: Complexes, const W: usize> Translation<'_, V, W> {
         // SAFETY: the caller vouches for all of it.
         unsafe {
             let (mut sums, left) = ([[V::zero(); W]; GROUP], self.order - degree(0));
-            let mut term = Radial::terms(left);
+            let mut term = Radial::terms(left.min(self.side));
             // The rows' highest degree meets only the group's lowest, and each stage takes in one more.
             unroll!(stage in [0 1 2 3 4] {
                 let last = degree(G - 1) - degree(0);
-                let end = if stage < last { Radial::terms(left.saturating_sub(stage + 1)) } else { 0 };
+                let end = if stage < last { Radial::terms(left.saturating_sub(stage + 1).min(self.side)) } else { 0 };
                 while stage <= last && term > end {
                     term -= 1;
                     let (moments, row) = (self.from.add(term).read(), self.table.add(*OFFSETS.get_unchecked(term) as usize));

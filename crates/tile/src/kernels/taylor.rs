@@ -14,9 +14,12 @@ const LANES: usize = 8;
 
 type Terms = [f64; DEGREES];
 
-/// The first terms of the product of two series, once the variable of each has been multiplied by its scale.
-pub fn product(series: [&Terms; 2], scales: [f64; 2]) -> Terms {
-    Family::current().run(Fusing(Product { series, scales }))
+/// Two series once the variable of each has been multiplied by its scale, and then the first terms of their product.
+#[inline(always)]
+pub fn product(series: [&Terms; 2], scales: [f64; 2]) -> ([Terms; 2], Terms) {
+    let Aligned(padded) = &mut Aligned([[0.0; LANES + DEGREES]; 2]);
+    let product = Family::current().run(Fusing(Product { series, scales, padded }));
+    (padded.each_ref().map(|it| *it.last_chunk().expect("it has more")), product)
 }
 
 /// From a function's `derivatives` at one point, those at `step` from there, each times that power of the `scale`.
@@ -92,6 +95,8 @@ unsafe fn scale<V: Vector<Word = f64>, const N: usize>(terms: &mut [V; N], x: f6
 struct Product<'a> {
     series: [&'a Terms; 2],
     scales: [f64; 2],
+    /// For each scaled series, after some zeros. It is aligned for vectors.
+    padded: &'a mut [[f64; LANES + DEGREES]; 2],
 }
 
 impl OnTerms for Product<'_> {
@@ -99,7 +104,7 @@ impl OnTerms for Product<'_> {
     unsafe fn run<V: Vector<Word = f64>, const N: usize>(self) -> [V; N] {
         // SAFETY: as the caller vouches. No load starts more than a vector before a series, or ends after it.
         unsafe {
-            let (Aligned(padded), mut sums) = (&mut Aligned([[0.0; LANES + DEGREES]; 2]), [V::zero(); N]);
+            let (padded, mut sums) = (self.padded, [V::zero(); N]);
             for side in 0..2 {
                 let mut terms = self.series[side].as_ptr().cast::<[V; N]>().read_unaligned();
                 scale(&mut terms, self.scales[side]);
@@ -160,10 +165,11 @@ mod tests {
         let derivatives: [f64; 51] = from_fn(|n| 0.5_f64.powi(n as i32));
         let mut results = Family::available().into_iter().map(|family| {
             UNDER_TEST.set(Some(family));
-            [product([&exponential; 2], [0.3, 1.1]), moved(&derivatives, 28, [-0.2, 0.9])]
+            (product([&exponential; 2], [0.3, 1.1]), moved(&derivatives, 28, [-0.2, 0.9]))
         });
-        let [product, moved] = results.all_equal_value().expect("the families differ");
+        let (([_, second], product), moved) = results.all_equal_value().expect("the families differ");
         for n in 0..DEGREES {
+            assert!((second[n] / (exponential[n] * 1.1_f64.powi(n as i32)) - 1.0).abs() < 1e-14);
             assert!((product[n] / (exponential[n] * 1.4_f64.powi(n as i32)) - 1.0).abs() < 1e-14);
             assert!((moved[n] / ((-0.1_f64).exp() * 0.45_f64.powi(n as i32)) - 1.0).abs() < 1e-14);
         }
