@@ -12,15 +12,13 @@ use super::simd::{Complexes, Isa, Solving, Vector};
 use super::unroll;
 use crate::{Aligned, PANEL};
 
-/// One more than the highest degree of a cell's terms.
-const SIDE: usize = 20;
-/// One more than the highest degree of a product of two terms.
-const ORDER: usize = 22;
+/// One more than the highest degree.
+const ORDER: usize = 20;
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
 /// The most terms of the second cell that are summed together.
 const GROUP: usize = 8;
-const TERMS: usize = Radial::terms(SIDE);
+const TERMS: usize = Radial::terms(ORDER);
 
 /// One moment of each of four variables: its real part, and then its imaginary part.
 type Four = [f64; 2 * QUAD];
@@ -96,8 +94,6 @@ impl Default for Radial {
 impl Radial {
     /// The highest [order](Facing::order).
     pub const MOST_ORDER: usize = ORDER;
-    /// The highest of the [sides](Facing::sides). A cell has the moments below this degree.
-    pub const MOST_SIDE: usize = SIDE;
 
     /// How many terms have a degree below this.
     pub const fn terms(order: usize) -> usize {
@@ -125,10 +121,7 @@ impl Radial {
         moments: [&[[Four; TERMS]]; 2],
         to: (&mut [Quad; PANEL], Mask),
     ) {
-        assert!(
-            facing.order <= ORDER
-                && facing.sides.iter().all(|side| (1..=facing.order.min(SIDE)).contains(side))
-        );
+        assert!(facing.order <= ORDER && facing.sides.iter().all(|side| (1..=facing.order).contains(side)));
         Family::current().run(Expanding { room: self, facing, moments, quads: to.0, mask: to.1 });
     }
 
@@ -170,7 +163,7 @@ impl Radial {
     pub fn sizes(derivatives: &[f64; ORDER], curvature: f64) -> [[f64; ORDER]; ORDER] {
         let (mut sums, mut weights, mut row) =
             ([[0.0; ORDER]; ORDER], [[1.0; ORDER / 2]; ORDER], *derivatives);
-        for (m, k) in (1..ORDER).flat_map(|degree| (0..=degree / 2).map(move |k| (degree - 2 * k, k))) {
+        for &[m, k] in &EXPONENTS[1..] {
             let (lower, by) = if k > 0 { (weights[m][k - 1], k * (m + k)) } else { (weights[m - 1][0], m) };
             weights[m][k] = lower / by as f64;
         }
@@ -208,9 +201,9 @@ fn laplacian(n: usize, curvature: f64) -> [f64; 2] {
 #[repr(C, align(64))]
 struct Turn {
     /// By `m`.
-    powers: [[f64; 2]; SIDE],
+    powers: [[f64; 2]; ORDER],
     /// By `k`, the powers of its squared size.
-    squares: [f64; SIDE / 2],
+    squares: [f64; ORDER / 2],
 }
 
 impl Turn {
@@ -427,7 +420,7 @@ impl Expanding<'_> {
             unsafe {
                 let lane = |number| I::Lane::splat(number);
                 let [mut first, mut second] = [lane(table[0][power - 1][0]), lane(table[1][power - 1][0])];
-                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17] {
                     if n >= order - 2 * power {
                         continue 'powers;
                     }
@@ -462,7 +455,7 @@ impl Expanding<'_> {
                     let (corner, mut own) =
                         (table.add(2 * POWERS * (ORDER + 1) * b + first), I::Double::load(given));
                     'row: {
-                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21] {
+                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                             if apart >= left - 2 * b {
                                 break 'row;
                             }
