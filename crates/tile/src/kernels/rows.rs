@@ -194,6 +194,20 @@ pub(super) unsafe fn accumulate<V: Vector, const M: usize, const N: usize, const
     b: *const V::Word,
     count: usize,
 ) {
+    if M == 3 && N == 4 {
+        let column = |m: usize| a[m].wrapping_add(first * PANEL).cast_const();
+        // SAFETY: as the caller vouches, and the sums have that shape.
+        if unsafe {
+            V::accumulate_twelve::<TRANSPOSED>(
+                &mut *std::ptr::from_mut(sums).cast(),
+                [column(0), column(1), column(2)],
+                b,
+                count,
+            )
+        } {
+            return;
+        }
+    }
     let (across, along) = if TRANSPOSED { (1, PANEL) } else { (PANEL, 1) };
     // With twelve sums in the sixteen registers of AVX2, the compiler would spill some to start on a later column.
     let unrolled = if V::COLUMNS == 6 && M * N == 12 { 1 } else { 4 };

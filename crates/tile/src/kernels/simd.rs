@@ -19,6 +19,18 @@ pub(super) trait Vector: Copy {
     unsafe fn splat(word: Self::Word) -> Self;
     /// `self * b + sum`.
     unsafe fn mul_add(self, b: Self, sum: Self) -> Self;
+
+    /// Does what [`accumulate`](super::rows::accumulate) does for three vectors by four words, if this type has a loop of its own for
+    /// that. Returns whether it has.
+    #[inline(always)]
+    unsafe fn accumulate_twelve<const TRANSPOSED: bool>(
+        _sums: &mut [[Self; 3]; 4],
+        _a: [*const Self::Word; 3],
+        _b: *const Self::Word,
+        _count: usize,
+    ) -> bool {
+        false
+    }
 }
 
 /// A vector of sums that can be added to entries of type `T`. Safety is as for [`Vector`].

@@ -1,5 +1,6 @@
 //! AVX2 and AVX-512.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
@@ -185,8 +186,82 @@ impl Complexes for __m512d {
     }
 }
 
+/// Twelve sums, three operands and a word take all sixteen registers of AVX2. Left to itself, the compiler kept one sum of the
+/// factor's innermost loop in memory, which nearly halved its speed. So that loop is written out.
+macro_rules! twelve_sums {
+    ($register:ty, $word:ty, $splat:literal, $fma:literal) => {
+        #[inline(always)]
+        unsafe fn accumulate_twelve<const TRANSPOSED: bool>(
+            sums: &mut [[Self; 3]; 4],
+            a: [*const $word; 3],
+            b: *const $word,
+            count: usize,
+        ) -> bool {
+            const COLUMN: usize = PANEL * size_of::<$word>();
+
+            #[inline]
+            #[target_feature(enable = "avx2,fma")]
+            unsafe fn run<const TRANSPOSED: bool>(
+                [s0, s1, s2, s3]: &mut [[$register; 3]; 4],
+                a: [*const $word; 3],
+                b: *const $word,
+                count: usize,
+            ) {
+                // SAFETY: it reads what `accumulate` would, and the count is a positive multiple of four.
+                unsafe {
+                    asm!(
+                        "2:",
+                        ".irp k, 0, 1, 2, 3",
+                        "vmovups {x0}, [{a0} + \\k * {column}]",
+                        "vmovups {x1}, [{a1} + \\k * {column}]",
+                        "vmovups {x2}, [{a2} + \\k * {column}]",
+                        twelve_sums!(@word 0, $splat, $fma),
+                        twelve_sums!(@word 1, $splat, $fma),
+                        twelve_sums!(@word 2, $splat, $fma),
+                        twelve_sums!(@word 3, $splat, $fma),
+                        ".endr",
+                        "add {a0}, 4 * {column}",
+                        "add {a1}, 4 * {column}",
+                        "add {a2}, 4 * {column}",
+                        "add {b}, 4 * {along}",
+                        "sub {count}, 4",
+                        "ja 2b",
+                        s00 = inout(ymm_reg) s0[0], s01 = inout(ymm_reg) s0[1], s02 = inout(ymm_reg) s0[2],
+                        s10 = inout(ymm_reg) s1[0], s11 = inout(ymm_reg) s1[1], s12 = inout(ymm_reg) s1[2],
+                        s20 = inout(ymm_reg) s2[0], s21 = inout(ymm_reg) s2[1], s22 = inout(ymm_reg) s2[2],
+                        s30 = inout(ymm_reg) s3[0], s31 = inout(ymm_reg) s3[1], s32 = inout(ymm_reg) s3[2],
+                        x0 = out(ymm_reg) _, x1 = out(ymm_reg) _, x2 = out(ymm_reg) _, word = out(ymm_reg) _,
+                        a0 = inout(reg) a[0] => _, a1 = inout(reg) a[1] => _, a2 = inout(reg) a[2] => _,
+                        b = inout(reg) b => _,
+                        count = inout(reg) count => _,
+                        column = const COLUMN,
+                        along = const if TRANSPOSED { COLUMN } else { size_of::<$word>() },
+                        across = const if TRANSPOSED { size_of::<$word>() } else { COLUMN },
+                        options(nostack, readonly),
+                    );
+                }
+            }
+
+            if count > 0 {
+                // SAFETY: the caller vouches for the features and the pointers.
+                unsafe { run::<TRANSPOSED>(sums, a, b, count) };
+            }
+            true
+        }
+    };
+    (@word $n:literal, $splat:literal, $fma:literal) => {
+        concat!(
+            $splat, " {word}, [{b} + \\k * {along} + ", $n, " * {across}]\n",
+            $fma, " {s", $n, "0}, {x0}, {word}\n",
+            $fma, " {s", $n, "1}, {x1}, {word}\n",
+            $fma, " {s", $n, "2}, {x2}, {word}",
+        )
+    };
+}
+
 macro_rules! vector {
-    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $mul:ident $fma:ident $sum:ident) => {
+    ($register:ty, $word:ty, $columns:literal: $zero:ident $load:ident $store:ident $splat:ident $mul:ident $fma:ident $sum:ident
+        $(, $asm_splat:literal $asm_fma:literal)?) => {
         impl Vector for $register {
             type Word = $word;
             const LANES: usize = size_of::<Self>() / size_of::<$word>();
@@ -198,6 +273,8 @@ macro_rules! vector {
                 fn splat(word: $word) -> Self { $splat(word) }
                 fn mul_add(self, b: Self, sum: Self) -> Self { $fma(self, b, sum) }
             }
+
+            $(twelve_sums!($register, $word, $asm_splat, $asm_fma);)?
         }
 
         impl Solving for $register {
@@ -230,9 +307,9 @@ macro_rules! vector {
 }
 
 vector!(__m256d, f64, 6: _mm256_setzero_pd _mm256_loadu_pd _mm256_storeu_pd _mm256_set1_pd
-    _mm256_mul_pd _mm256_fmadd_pd sum_of_four);
+    _mm256_mul_pd _mm256_fmadd_pd sum_of_four, "vbroadcastsd" "vfmadd231pd");
 vector!(__m256, f32, 6: _mm256_setzero_ps _mm256_loadu_ps _mm256_storeu_ps _mm256_set1_ps
-    _mm256_mul_ps _mm256_fmadd_ps sum_of_eight);
+    _mm256_mul_ps _mm256_fmadd_ps sum_of_eight, "vbroadcastss" "vfmadd231ps");
 vector!(__m512d, f64, 8: _mm512_setzero_pd _mm512_loadu_pd _mm512_storeu_pd _mm512_set1_pd
     _mm512_mul_pd _mm512_fmadd_pd _mm512_reduce_add_pd);
 vector!(__m512, f32, 8: _mm512_setzero_ps _mm512_loadu_ps _mm512_storeu_ps _mm512_set1_ps
