@@ -56,6 +56,8 @@ impl Job for Lines<'_> {
                     match (self.width - column) / lanes {
                         1 => self.multiply::<I::Double, 1>(line, column),
                         2 | 4 => self.multiply::<I::Double, 2>(line, column),
+                        // With sixteen registers, the compiler would keep one of twelve sums in memory.
+                        _ if I::Double::COLUMNS < 8 => self.multiply::<I::Double, 2>(line, column),
                         _ => self.multiply::<I::Double, 3>(line, column),
                     }
                 };
