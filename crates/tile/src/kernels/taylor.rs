@@ -105,10 +105,10 @@ impl OnTerms for Product<'_> {
         // SAFETY: as the caller vouches. No load starts more than a vector before a series, or ends after it.
         unsafe {
             let (padded, mut sums) = (self.padded, [V::zero(); N]);
-            for side in 0..2 {
+            for (side, padded) in padded.iter_mut().enumerate() {
                 let mut terms = self.series[side].as_ptr().cast::<[V; N]>().read_unaligned();
                 scale(&mut terms, self.scales[side]);
-                padded[side].as_mut_ptr().add(LANES).cast::<[V; N]>().write(terms);
+                padded.as_mut_ptr().add(LANES).cast::<[V; N]>().write(terms);
             }
             // Or the compiler would make each shifted vector by shuffles.
             let [own, other] = std::hint::black_box(&*padded);
