@@ -2,6 +2,8 @@
 
 > Far pairs of a plane or a sphere by Taylor's series; cheaper witnesses, and those that would not be.
 
+[Each cell's highest degrees have since been dropped](kernels-in-place.md#what-each-change-gained).
+
 **Problem.** An expansion interpolated the covariance on the box of two cells' differences ([upper-levels](upper-levels.md)). On the sphere that box has three axes, so nearly all pairs of level 1 came from their
 4,096 entries, twice over. In the plane, sampling and fitting took as long as the translation, and a derivative paid that at any tolerance.
 
