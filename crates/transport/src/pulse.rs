@@ -7,7 +7,11 @@ pub(crate) const TICK: Duration = Duration::from_millis(250);
 /// Diallers close their idle connections; this clears up after those that vanished.
 pub(crate) const FORSAKEN: Duration = Duration::from_secs(300);
 
-/// A link in use is asked for a sign of life after a second without one.
+/// Parcels are acknowledged this many ticks later than calls, so that one sign of life serves many. Each costs two packets,
+/// as a small parcel does. A silent link is noticed that much later.
+pub(crate) const PARCELS_GRACE: u32 = 3;
+
+/// A link in use is asked for a sign of life after a second without one, if anybody waits for that.
 const PING: u32 = 4;
 /// A link is in use for ten seconds after it was last wanted.
 const IN_USE: u32 = 40;
@@ -20,6 +24,10 @@ const IDLE: u32 = 480;
 pub(crate) struct Pulse {
     since_wanted: u32,
     since_heard: u32,
+    /// For how many more ticks somebody cares whether the far end answers.
+    watched_for: u32,
+    /// By how many ticks the far end may put an answer off.
+    pub grace: u32,
     /// Ticks since the oldest frame that nothing has come back for.
     unanswered: Option<u32>,
     /// Whether all that was sent since the last answer is one [held](Self::excuse) request.
@@ -40,6 +48,20 @@ impl Pulse {
         self.since_wanted = 0;
     }
 
+    /// Keeps the pings going for a second.
+    pub fn watched(&mut self) {
+        (self.since_wanted, self.watched_for) = (0, PING + 1);
+    }
+
+    /// Whether a ping would tell anything: somebody has asked and no answer is on its way, or one is long overdue.
+    pub fn is_watched(&self) -> bool {
+        self.watched_for > 0 && self.unanswered.is_none() || self.overdue() >= PING
+    }
+
+    fn overdue(&self) -> u32 {
+        self.unanswered.map_or(0, |ticks| ticks.saturating_sub(self.grace))
+    }
+
     pub fn sent(&mut self) {
         self.unanswered.get_or_insert(0);
         self.is_excused = false;
@@ -57,7 +79,7 @@ impl Pulse {
     }
 
     pub fn silence(&self) -> Duration {
-        TICK * self.unanswered.unwrap_or(0)
+        TICK * self.overdue()
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -66,7 +88,7 @@ impl Pulse {
 
     /// Whether the far end answered not long ago, and owes no answer for long.
     pub fn is_lively(&self) -> bool {
-        self.since_heard < LATELY && self.unanswered.is_none_or(|ticks| ticks < PING)
+        self.since_heard < LATELY && self.overdue() < PING
     }
 
     /// Whether the far end has answered in the last two seconds.
@@ -76,6 +98,7 @@ impl Pulse {
 
     pub fn tick(&mut self) -> Due {
         self.since_wanted = self.since_wanted.saturating_add(1);
+        self.watched_for = self.watched_for.saturating_sub(1);
         self.since_heard = self.since_heard.saturating_add(1);
         self.unanswered = self.unanswered.map(|ticks| ticks.saturating_add(1));
         if self.is_in_use() {
@@ -130,6 +153,20 @@ mod tests {
         let mut life: Vec<_> = (0..IDLE).map(|_| pulse.tick()).filter(|due| *due != Due::Nothing).collect();
         life.dedup();
         assert_eq!(life, [Due::Ping, Due::Abandon, Due::Close]);
+    }
+
+    #[test]
+    fn a_link_is_watched_only_while_somebody_asks_or_an_answer_is_overdue() {
+        let after = |start: fn(&mut Pulse), ticks| {
+            let mut pulse = Pulse { grace: PARCELS_GRACE, ..Pulse::default() };
+            start(&mut pulse);
+            (0..ticks).for_each(|_| _ = pulse.tick());
+            pulse.is_watched()
+        };
+        let ticks = [1, PING, PING + PARCELS_GRACE];
+        assert_eq!(ticks.map(|ticks| after(Pulse::wanted, ticks)), [false; 3]);
+        assert_eq!(ticks.map(|ticks| after(Pulse::watched, ticks)), [true, true, false]);
+        assert_eq!(ticks.map(|ticks| after(Pulse::sent, ticks)), [false, false, true]);
     }
 
     #[test]

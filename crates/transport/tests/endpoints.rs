@@ -169,6 +169,23 @@ async fn a_receipt_is_awaited_until_its_parcel_has_arrived_or_is_lost() {
     eventually(|| !receipt.is_awaited()).await;
 }
 
+/// However slowly the test runs, at most one comes in a second.
+#[tokio::test]
+async fn one_sign_of_life_serves_a_second_of_parcels_and_none_follows_the_last() {
+    let (a, b) = (endpoint().await, endpoint().await);
+    let (mut inbox, receipt, began) = (inbox(&b), Receipt::default(), std::time::Instant::now());
+    for _ in 0..15 {
+        a.post(&b.me(), Parcel { receipt: Some(receipt.clone()), ..note("one of many") });
+        inbox.recv().await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    eventually(|| !receipt.is_awaited()).await;
+    assert!(a.counters().bytes_received / EMPTY_FRAME <= began.elapsed().as_secs());
+    let sent = a.counters().bytes_sent;
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(a.counters().bytes_sent, sent, "it has pinged");
+}
+
 #[tokio::test]
 async fn parcels_arrive_whole_and_most_urgent_first() {
     let (a, b) = (endpoint().await, endpoint().await);
