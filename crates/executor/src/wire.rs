@@ -213,7 +213,7 @@ mod tests {
 
     use super::*;
 
-    /// A graph without tiles, whose summaries are bytes.
+    /// A graph without tiles, whose summaries and data are bytes.
     struct Empty;
 
     #[rustfmt::skip]
@@ -238,7 +238,7 @@ mod tests {
     impl Kernel for Empty {
         type Graph = Self;
         type State = ();
-        type Data = ();
+        type Data = Bytes;
         fn run(&self, _: Stint<Self>) -> Outcome<Self> { unreachable!() }
     }
 
@@ -250,8 +250,47 @@ mod tests {
         fn kernel(&self) -> &Self { self }
         fn output(&self, _: usize, _: &Vec<u8>) -> Option<()> { None }
         fn panicked(_: String) {}
-        fn encode(&self, _: usize, _: Form<()>, (): &()) -> Option<Bytes> { None }
-        fn decode(_: Form<()>, _: &[u8]) -> Result<(), Malformed> { Ok(()) }
+        fn encode(&self, _: usize, _: Form<()>, data: &Bytes) -> Option<Bytes> { Some(data.clone()) }
+        fn decode(_: Form<()>, bytes: &[u8]) -> Result<Bytes, Malformed> { Ok(Bytes::copy_from_slice(bytes)) }
+    }
+
+    fn batch(to: Peer, actions: Vec<Action<Empty>>) -> Batch<Empty> {
+        let (gang, links) = ([to].into(), [Arc::default()].into());
+        Batch {
+            run: 1,
+            gang,
+            links,
+            program: Arc::new(Empty),
+            actions,
+            repeats: Vec::new(),
+            _receipts: Vec::new(),
+        }
+    }
+
+    /// For each parcel that carries a note and copies of these sizes: its priority, its notes, and its copies.
+    fn packed(note: Note<Empty>, sizes: &[usize]) -> Vec<(u64, usize, Vec<usize>)> {
+        let batch = batch(Peer { id: 0, address: ([127, 0, 0, 1], 0).into() }, Vec::new());
+        let data = |tile: usize| Bytes::from(vec![tile as u8; sizes[tile]]);
+        let copies = (0..sizes.len()).map(|tile| (2, Label::Copy(tile, Form::Whole), data(tile))).collect();
+        let unpacked = |draft| {
+            let Parcel { priority, head, body, .. } = batch.seal(0, draft);
+            let Message { notes, copies, .. } = decode::<Empty>(&head, &body).unwrap().1.unwrap();
+            let tile = |(label, bytes)| match label {
+                Label::Copy(tile, _) if bytes == data(tile) => tile,
+                _ => panic!("a copy has changed"),
+            };
+            (priority, notes.len(), copies.into_iter().map(tile).collect())
+        };
+        let mail = Mail { notes: vec![note], repeats: Vec::new(), copies };
+        batch.drafts(mail).unwrap().into_iter().map(unpacked).collect()
+    }
+
+    #[test]
+    fn small_copies_share_a_parcel_with_each_other_and_with_the_note_that_announces_them() {
+        let sizes = [10, 0, 3_000, COPY_BYTES_A_PARCEL + 1, 7];
+        let shipped = ptg::Note::Shipped(0, Vec::new(), vec![Form::Whole]);
+        assert_eq!(packed(shipped, &sizes), [(0, 1, vec![0, 1, 2]), (2, 0, vec![3]), (2, 0, vec![4])]);
+        assert_eq!(packed(ptg::Note::Watch(9), &sizes[..3]), [(0, 1, vec![]), (2, 0, vec![0, 1, 2])]);
     }
 
     #[tokio::test]
@@ -266,17 +305,7 @@ mod tests {
 
         // From a few bytes to a hundred kilobytes each, and 15 MB in all.
         let tell = |tile| Action::Tell(0, ptg::Note::Finished(tile, vec![0; 340 * tile]));
-        Batch {
-            run: 1,
-            gang: [reader.me()].into(),
-            links: [Arc::default()].into(),
-            program: Arc::new(Empty),
-            repeats: Vec::new(),
-            _receipts: Vec::new(),
-            actions: (0..300).map(tell).collect(),
-        }
-        .post(&owner)
-        .unwrap();
+        batch(reader.me(), (0..300).map(tell).collect()).post(&owner).unwrap();
         assert_eq!(owner.counters().parcels_dropped, 0);
 
         let mut heard = Vec::new();
