@@ -9,6 +9,8 @@ ff42fc08 passed all nine, and 3b9f3e80 four. None of 24 sets of scattered sites 
 
 Cost: a gang sends the sphere's vectors and moments in full. The figures for the sphere in [the far field's bytes](../decisions/far-field-bytes.md) no longer hold.
 
+**Later,** the rounding came back for all frames but those that span over 60 degrees of longitude. Those were indeed the cause ([the measurements](../decisions/packed-upper-levels.md#the-sphere)).
+
 **Test.** `numbers/a_global_grid_falls_back_on_the_whole_factor.py`.
 
 It also mended [two million scattered sites](../decisions/hundred-million.md#from-a-million-on-24-to-four-million-on-96), whose term for the passes was 4.8 tolerances and called for the quadratic forms.

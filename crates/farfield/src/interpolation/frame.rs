@@ -284,6 +284,11 @@ impl Frame {
         self.circles.map_or(0.0, |_| self.half[0].max(self.half[1]))
     }
 
+    /// On the sphere, half of the degrees of longitude that it spans. Otherwise zero.
+    pub(crate) fn half_of_longitudes(&self) -> f64 {
+        self.circles.map_or(0.0, |_| self.half[0])
+    }
+
     /// No point of this frame is further than this from a point of the other.
     pub(crate) fn farthest(&self, other: &Self) -> f64 {
         let centre = |frame: &Self| Self::of([frame.centre].into_iter(), frame.circles.is_some());

@@ -65,7 +65,7 @@ impl<'a> Exporter<'a> {
         }
         let (tree, degrees) = (self.tree, largest(outer, self.wanted.degrees(id)));
         let narrowing = self.narrowing;
-        let bits = |degrees| narrowing.guess_bits(tree[id].sites.len(), degrees);
+        let bits = |degrees| narrowing.guess_bits(&tree[id], degrees);
         let mut ways = vec![(bits(None), Choice::Sites)];
         if !self.wanted.sites.contains(&id) {
             let halves = degrees.and_then(|degrees| Some((made_from(tree, id)?, degrees)));

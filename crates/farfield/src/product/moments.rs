@@ -191,11 +191,13 @@ impl<'a> Known<'a> {
     fn climb(&mut self, id: Id, outer: Option<Staircase>, wanted: &Wanted) {
         let (tree, frame) = (self.tree, &self.tree[id].frame);
         let degrees = largest(outer, wanted.degrees(id)).filter(|&it| !self.borrows(id, it));
-        let (narrowing, sites) = (self.narrowing, tree[id].sites.len());
+        let (narrowing, cluster) = (self.narrowing, &tree[id]);
         let brought = degrees.and_then(|degrees| self.package.moments(id, degrees, self.space.width));
-        if let Some(packed) = brought.filter(|_| self.package.contents.is_export && !narrowing.keeps_all()) {
+        if let Some(packed) =
+            brought.filter(|_| self.package.contents.is_export && narrowing.rounds_moments(cluster))
+        {
             let mut moments = Expansion::zeros(packed.0, self.space);
-            narrowing.unpack_moments((packed, sites), &mut moments.numbers, self.space);
+            narrowing.unpack_moments((packed, cluster), &mut moments.numbers, self.space);
             self.made.insert(id, moments.into());
         }
         let for_all =
@@ -219,7 +221,7 @@ impl<'a> Known<'a> {
             wanted.within(tree, id).for_each(|half| self.climb(half, None, wanted));
         }
         if let Some(mut moments) = missing {
-            narrowing.round_moments((moments.degrees, sites), &mut moments.numbers);
+            narrowing.round_moments((moments.degrees, cluster), &mut moments.numbers);
             self.made.insert(id, moments.into());
         }
     }

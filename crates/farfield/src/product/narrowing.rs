@@ -19,6 +19,7 @@ use super::expansion::{Space, View};
 use super::package::Runs;
 use super::staircase::Staircase;
 use crate::MAX_ORDER;
+use crate::tree::Cluster;
 
 /// The step of a vector at a site is this many bits below the tolerance times its usual size. The rounding then moves a product by
 /// about 4e-5 tolerances, where interpolation moves it by 1e-2. `journal/decisions/far-field-bytes.md` has the measurements.
@@ -27,6 +28,9 @@ const SPARE_BITS: i32 = 20;
 const MANY_SITES: usize = 50_000;
 /// A number of the usual size takes this many bits more than its ratio to the step.
 const HEAD_BITS: i32 = 3;
+/// Near a pole a small frame spans many longitudes, and its tables' coefficients then grow with the degree. So its moments keep every
+/// bit if it reaches more degrees of longitude from its middle than this (`journal/bugs/grids-near-a-pole.md`).
+const WIDEST_HALF: f64 = 30.0;
 /// Adding this rounds a number to a whole one, which then stands in the last bits.
 const WHOLE: f64 = (3_u64 << 51) as f64;
 /// The vectors come in multiples of this.
@@ -63,16 +67,17 @@ impl Narrowing {
         }
     }
 
-    pub fn keeps_all(&self) -> bool {
-        self.steps.is_empty()
+    /// Whether the moments of a cluster are rounded, and so are packed in an export.
+    pub fn rounds_moments(&self, cluster: &Cluster) -> bool {
+        !self.steps.is_empty() && cluster.frame.half_of_longitudes() <= WIDEST_HALF
     }
 
-    /// About how many bits one vector takes on a cluster of this many `sites`: at the sites, or as some moments.
-    pub fn guess_bits(&self, sites: usize, degrees: Option<Staircase>) -> usize {
+    /// About how many bits one vector takes on a cluster: at its sites, or as some moments.
+    pub fn guess_bits(&self, cluster: &Cluster, degrees: Option<Staircase>) -> usize {
         let degree = degrees.map_or(0, |it| it.orders().iter().sum::<usize>() / 3);
-        let is_whole = self.keeps_all() || degrees.is_none() && !self.rounds_sites;
-        let bits = if is_whole { 64 } else { self.bits - SAVED[degree] - degree as i32 / 2 };
-        degrees.map_or(sites, Staircase::len) * bits.clamp(8, 64) as usize
+        let is_rounded = if degrees.is_some() { self.rounds_moments(cluster) } else { self.rounds_sites };
+        let bits = if is_rounded { self.bits - SAVED[degree] - degree as i32 / 2 } else { 64 };
+        degrees.map_or(cluster.sites.len(), Staircase::len) * bits.clamp(8, 64) as usize
     }
 
     /// Rounds the vectors at some sites.
@@ -82,17 +87,16 @@ impl Narrowing {
         }
     }
 
-    /// Rounds the moments of a cluster of this many `sites`.
-    pub fn round_moments(&self, (degrees, sites): (Staircase, usize), numbers: &mut [f64]) {
-        let all = degrees.lines().flat_map(|([j, k], length)| j + k..j + k + length);
-        self.round(numbers, all.map(|degree| coarseness(degree, sites)));
+    /// Rounds the moments of a cluster.
+    pub fn round_moments(&self, (degrees, cluster): (Staircase, &Cluster), numbers: &mut [f64]) {
+        if self.rounds_moments(cluster) {
+            let all = degrees.lines().flat_map(|([j, k], length)| j + k..j + k + length);
+            self.round(numbers, all.map(|degree| coarseness(degree, cluster)));
+        }
     }
 
     #[inline(always)]
     fn round(&self, numbers: &mut [f64], factors: impl Iterator<Item = f64>) {
-        if self.keeps_all() {
-            return;
-        }
         tile::vectorized(
             #[inline(always)]
             || {
@@ -140,14 +144,14 @@ impl Narrowing {
         rows
     }
 
-    /// Packs the rounded moments of a cluster of this many `sites`.
+    /// Packs the rounded moments of a cluster.
     pub fn pack_moments(
         &self,
-        (degrees, sites): (Staircase, usize),
+        (degrees, cluster): (Staircase, &Cluster),
         numbers: Doubles,
         space: Space,
     ) -> Doubles {
-        if self.keeps_all() {
+        if !self.rounds_moments(cluster) {
             return numbers;
         }
         let (mut packer, mut numbers) = (Packer::new(space.width), numbers);
@@ -155,7 +159,7 @@ impl Narrowing {
             (degrees, &mut numbers),
             space,
             #[inline(always)]
-            |row, predicted, degree| self.write(&mut packer, [row, predicted], coarseness(degree, sites)),
+            |row, predicted, degree| self.write(&mut packer, [row, predicted], coarseness(degree, cluster)),
         );
         packer.finish()
     }
@@ -163,7 +167,7 @@ impl Narrowing {
     /// The other way round.
     pub fn unpack_moments(
         &self,
-        ((degrees, packed), sites): (View, usize),
+        ((degrees, packed), cluster): (View, &Cluster),
         numbers: &mut [f64],
         space: Space,
     ) {
@@ -172,7 +176,7 @@ impl Narrowing {
             (degrees, numbers),
             space,
             #[inline(always)]
-            |row, predicted, degree| self.read(&mut unpacker, (row, predicted), coarseness(degree, sites)),
+            |row, predicted, degree| self.read(&mut unpacker, (row, predicted), coarseness(degree, cluster)),
         );
     }
 
@@ -201,8 +205,8 @@ impl Narrowing {
 
 /// The step of a moment, over that at a site. The check sees the errors of a large cluster mostly at its edges.
 #[inline(always)]
-fn coarseness(degree: usize, sites: usize) -> f64 {
-    (1_i64 << (SAVED[degree] + sites.ilog2().min(20) as i32 / 4)) as f64
+fn coarseness(degree: usize, cluster: &Cluster) -> f64 {
+    (1_i64 << (SAVED[degree] + cluster.sites.len().ilog2().min(20) as i32 / 4)) as f64
 }
 
 /// Visits each row of some moments in turn, with its prediction and its total degree. The visit may write the row. No product is

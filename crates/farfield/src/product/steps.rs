@@ -37,7 +37,7 @@ impl Operator {
                 let frames = [whole, half].map(|id| &tree[id].frame);
                 moments.add_across(known.moments(half, degrees), frames, Way::Up);
             }
-            self.narrowing.round_moments((degrees, tree.run(part).len()), &mut moments.numbers);
+            self.narrowing.round_moments((degrees, &tree[whole]), &mut moments.numbers);
             packing.push((whole, degrees), moments.numbers, self.width);
             return packing;
         }
@@ -216,9 +216,9 @@ impl Operator {
         let wanted = Wanted::new(&self.tree, moments.iter().map(|(&id, &degrees)| (id, Some(degrees))));
         let mut known = Known::new(self, old, &wanted, vectors);
         for (&id, &degrees) in moments {
-            let (mut numbers, sites) = (known.take(id, degrees), self.tree[id].sites.len());
+            let mut numbers = known.take(id, degrees);
             if new.contents.is_export {
-                numbers = self.narrowing.pack_moments((degrees, sites), numbers, self.space());
+                numbers = self.narrowing.pack_moments((degrees, &self.tree[id]), numbers, self.space());
             }
             new.push((id, degrees), numbers, self.width);
         }
