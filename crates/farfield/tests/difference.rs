@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use covariance::{Covariance, Model, Precise};
-use farfield::{Aim, Expander, Expansion, Multipole, Surface};
+use farfield::{About, Aim, Expander, Expansion, Multipole, Surface};
 use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -116,6 +116,43 @@ fn two_caps(rng: &mut ChaCha8Rng) -> Sites {
         }
     }
     Sites::from_lon_lat(places)
+}
+
+/// Lemma 38(e). Both expansions drop the same terms, so narrowing is all that tells them and their bounds apart.
+#[test]
+fn narrow_moments_move_an_expansion_by_no_more_than_they_add_to_its_bound() {
+    let (mut closest, mut mattered) = (0.0f64, 0);
+    for seed in 0..1_500 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let sites = if seed % 2 == 0 { two_caps(rng) } else { two_cells(rng, 1.0) };
+        let range =
+            sites.squared_distance(0, PANEL).sqrt().max(1e-9) * 10f64.powf(rng.random_range(-1.0..2.0));
+        let model = Model::matern(1.0, range, 10f64.powf(rng.random_range(-1.0..0.7)), 0.0);
+        let covariance = Arc::new(Covariance::new(&model).centred().unwrap());
+        let Some(surface) = Surface::of(&sites) else { continue };
+        let expander = Expander::new(covariance.clone(), covariance.accuracy(&sites), Some(surface)).unwrap();
+        let (expansion, tolerance) =
+            (Expansion::new(&sites, [PANEL].into_iter()), 10f64.powf(rng.random_range(-13.0..-6.0)));
+        let mut cells = [0, 1].map(|cell| moments(&expansion, &sites, cell));
+        let (aim, cuboids) =
+            (Aim { wished: tolerance, needed: tolerance }, cells.each_ref().map(|it| it.cuboid));
+        let Some(plan) = expander.plan(&expansion, cuboids.each_ref(), aim, MOST_ORDER) else { continue };
+        let expand = |cells: &[Multipole; 2]| {
+            let mut quads = [Quad::default(); PANEL];
+            let bound = expander.expand(&expansion, &plan, cells.each_ref(), (&mut quads, !0));
+            (quads.as_flattened().concat(), bound)
+        };
+        let (plain, bound) = expand(&cells);
+        cells[..1 + seed as usize / 2 % 2].iter_mut().for_each(|cell| About::narrow(cell, 1.0));
+        let (narrow, wider) = expand(&cells);
+        let moved = plain.iter().zip(&narrow).map(|(a, b)| (a - b).powi(2)).sum::<f64>().sqrt();
+        let noise = 2.0 * f64::EPSILON * tile::dot(&plain, &plain).sqrt();
+        assert!(moved <= wider - bound + noise, "seed {seed}: {moved:e}, {:e}", wider - bound);
+        if moved > 2.0 * noise {
+            (mattered, closest) = (mattered + 1, closest.max(moved / (wider - bound)));
+        }
+    }
+    assert!(mattered > 50 && closest > 0.02, "{mattered} mattered, and came within {closest}");
 }
 
 #[test]

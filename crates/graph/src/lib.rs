@@ -29,7 +29,7 @@ pub use self::memory::{Allowance, Ceiling, Pool};
 pub use self::memory::{Cache, note_freed, note_kept, note_scratch};
 pub use self::order::Stage;
 pub use self::progress::Progress;
-pub use self::records::Records;
+pub use self::records::{Records, Selection};
 pub use self::schedule::Detour;
 pub use self::seal::Seal;
 pub use self::summary::BANDS;

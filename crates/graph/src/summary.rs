@@ -45,8 +45,10 @@ pub enum Summary {
     Patch(Arc<Patch>),
     /// The predictors that a patch has chosen.
     Choice(Arc<Choice>),
-    /// Covariances between these pairs of near cells, for other nodes to keep.
-    Band(Arc<[[u32; 2]]>),
+    /// Covariances between these pairs of near cells, for other nodes to keep. Each comes with the words of its four records.
+    Band(Arc<[([u32; 2], [u8; 4])]>),
+    /// [Records](crate::Records) of so many words each.
+    Records(Arc<[u32]>),
     /// Some spans, each with a patch that reaches it from afar.
     Strays(Arc<[[u32; 2]]>),
     /// Vectors on some parts of the sites, side by side.
@@ -81,6 +83,12 @@ impl Summary {
     /// The parts of the sites on which the tile has vectors, if it lists them.
     pub fn parts(&self) -> &[u32] {
         if let Self::Parts { parts, .. } = self { parts } else { &[] }
+    }
+
+    /// The words of each of the tile's [records](Self::Records).
+    pub fn words(&self) -> impl Iterator<Item = usize> {
+        let words = if let Self::Records(words) = self { &words[..] } else { &[] };
+        words.iter().map(|&words| words as usize)
     }
 
     /// What the tile adds to the check's sums.

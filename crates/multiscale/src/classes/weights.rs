@@ -9,8 +9,8 @@ use std::sync::{Arc, OnceLock};
 
 use geometry::{Hierarchy, SIBLINGS};
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, columns_in, finish, inputs, sliced};
-use graph::{Class, LikelihoodGraph, Records, Stage, Summary, Tile};
-use ptg::{Form, Home, Slice};
+use graph::{Class, Failure, LikelihoodGraph, Records, Selection, Stage, Summary, Tile};
+use ptg::{Form, Home};
 use tile::Precision;
 
 use crate::context::Context;
@@ -78,17 +78,17 @@ impl TaskClass<1> for OfSpan {
         Plan::Run(())
     }
 
-    fn bytes(&self, [span]: [usize; 1], form: Form<Precision>, _: &Summary) -> u64 {
-        Records::size(columns_in(&form, blocks(&self.0, span).len() * Records::columns(Influence::RECORD)))
+    fn bytes(&self, _: [usize; 1], form: Form<Precision>, summary: &Summary) -> u64 {
+        Records::size(columns_in(&form, Records::columns(summary.words().sum())))
     }
 
     fn run(&self, node: &Node, [span]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
         let (basis, mut records) = (&self.0.basis, Records::default());
-        blocks(&self.0, span)
-            .for_each(|block| records.push(self.1.record(&basis.order, &basis.levels[0], block)));
+        let push = |block| records.push(|to| self.1.record(&basis.order, &basis.levels[0], block, to)) as u32;
+        let words = blocks(&self.0, span).map(push).collect();
         let Some(tile) = records.finish() else { return announce(Summary::Nothing) };
         node.memory.take(tile.bytes() as u64)?;
-        finish(Summary::Something, tile)
+        finish(Summary::Records(words), tile)
     }
 }
 
@@ -133,8 +133,8 @@ impl OfHalo {
 }
 
 impl TaskClass<1> for OfHalo {
-    /// Some blocks, and their slice. The last step has none.
-    type Task = Option<(Vec<usize>, Slice)>;
+    /// Some blocks, and their records. The last step has none.
+    type Task = Option<(Vec<usize>, Selection)>;
     type State = ();
 
     const CLASS: Class = Class::HaloWeights;
@@ -161,15 +161,16 @@ impl TaskClass<1> for OfHalo {
 
     /// The slice leaves out what the node has kept from earlier evaluations.
     fn plan(&self, at @ [node]: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let (Some((&span, cells)), [Summary::Something]) = (self.of_step(node, step), inputs) else {
+        let (Some((&span, cells)), [summary @ Summary::Records(_)]) = (self.of_step(node, step), inputs)
+        else {
             return if step + 1 == self.steps(at) { Plan::Run(None) } else { Plan::Skip };
         };
         let is_wanted = |&block: &usize| cells.contains(&(block / SIBLINGS)) && !self.influence.has(block);
         let wanted = Vec::from_iter(blocks(&self.context, span).filter(is_wanted));
-        let slice =
-            Records::slice(blocks(&self.context, span).map(|it| (Influence::RECORD, wanted.contains(&it))));
-        let reads = sliced(Class::Weights.at([span]), &slice);
-        Plan::RunOn(Some((wanted, slice)), reads)
+        let selection =
+            Selection::new(summary.words().zip(blocks(&self.context, span).map(|it| wanted.contains(&it))));
+        let reads = sliced(Class::Weights.at([span]), &selection.slice);
+        Plan::RunOn(Some((wanted, selection)), reads)
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
@@ -178,12 +179,13 @@ impl TaskClass<1> for OfHalo {
 
     fn run(&self, _: &Node, _: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         for step in steps {
-            let Some((blocks, slice)) = step.task else { return announce(Summary::Nothing) };
+            let Some((blocks, selection)) = step.task else { return announce(Summary::Nothing) };
             let Some(tile) = step.operands.first() else { continue };
-            let mut next = Records::reader(tile, slice);
-            for &block in blocks {
-                self.influence.adopt(&self.context.basis.order, block, &next(Influence::RECORD)?);
-            }
+            selection.read(tile, |records| {
+                let order = &self.context.basis.order;
+                let adopt = |(&block, record): (&usize, &&[u8])| self.influence.adopt(order, block, record);
+                blocks.iter().zip(records).try_for_each(adopt).ok_or(Failure::Damaged)
+            })?;
         }
         Ok(None)
     }

@@ -5,18 +5,23 @@ use std::f64::consts::SQRT_2;
 use bytemuck::{Pod, Zeroable};
 use check::{MIXING_ROUNDINGS, ORTHOGONALITY, ROTATION_ROUNDINGS};
 use covariance::Accuracy;
-use tile::{PANEL, QuadId, Square};
+use tile::{PANEL, Quad, QuadId, Square};
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// What undoing a rotation on both sides adds to the error of a square, as a share of its norm. On each side the arithmetic
 /// adds 64 roundoffs, and the rotation is orthogonal to sixteen times what the audit allows in one of its entries.
 const UNDOING_ERROR: f64 = 2.0 * (64.0 * ROUNDOFF + PANEL as f64 * ORTHOGONALITY);
 
+/// Rounding a pair to its [step](Errors::step) adds at most this share to the error of its expansions.
+const NARROWING_SHARE: f64 = 1.0 / 32.0;
+/// With an error of half a step in each entry, a square has one of this many steps.
+const STEPS_IN_A_SQUARE: f64 = PANEL as f64 / 2.0;
+
 /// Bounds on the Frobenius norm of the error of some covariances, by its source.
 #[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Errors {
-    /// The error of all the expansions that the covariances were made from.
+    /// The error of all the expansions that the covariances were made from, and of any rounding to a [step](Self::step).
     pub expansions: f64,
     /// The rounding of the entries that they were made from, and of all the rotations since.
     pub rounding: f64,
@@ -67,6 +72,18 @@ impl Errors {
         Self { expansions: self.expansions + UNDOING_ERROR * size, ..self }
     }
 
+    /// The power of two to which a pair with these errors may be rounded, so that it travels in fewer bytes. It has none without
+    /// expansions. The errors of rounding do not count, since a second measure may find them far smaller than their bound.
+    pub(super) fn step(self) -> Option<Step> {
+        let most = NARROWING_SHARE * self.expansions / STEPS_IN_A_SQUARE;
+        (1e-150..1e150).contains(&most).then(|| Step(libm::scalbn(1.0, libm::ilogb(most))))
+    }
+
+    /// After a pair has been rounded to any such step.
+    pub(super) fn narrowed(self, step: Option<Step>) -> Self {
+        Self { expansions: self.expansions + step.map_or(0.0, |it| STEPS_IN_A_SQUARE * it.0), ..self }
+    }
+
     /// After the sill's part, which has this norm, has been added to a square. The sill, two totals, two products and the sum
     /// are rounded.
     pub fn with_sill(self, square: &Square, of_sill: f64) -> Self {
@@ -80,6 +97,25 @@ impl Errors {
     fn rounded(self, roundoffs: f64, is_diagonal: bool) -> Self {
         let fresh = roundoffs * ROUNDOFF;
         Self { rounding: self.rounding + if is_diagonal { SQRT_2 * fresh } else { fresh }, ..self }
+    }
+}
+
+/// A power of two.
+#[derive(Clone, Copy)]
+pub(super) struct Step(f64);
+
+impl Step {
+    /// Rounds each entry to the nearest multiple. A zero loses its sign.
+    pub fn round(self, quad: &mut Quad) {
+        let inverse = self.0.recip();
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for entry in quad.as_flattened_mut() {
+                    *entry = (*entry * inverse).round_ties_even() * self.0 + 0.0;
+                }
+            },
+        );
     }
 }
 
@@ -108,4 +144,28 @@ pub(super) fn scaled_norm(columns: &[[f64; PANEL]], scale: impl Fn(usize, usize)
             squares[0].sqrt()
         },
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Every entry lies half way between two multiples of the step, which is the worst case.
+    #[test]
+    fn rounding_a_pair_to_its_step_is_charged_in_full_and_adds_little() {
+        for expansions in [1e-40, 3e-13, 1.0] {
+            let errors = Errors { expansions, rounding: 7.0 };
+            let step = errors.step().unwrap();
+            let before: [Quad; PANEL] = bytemuck::cast(std::array::from_fn::<f64, 256, _>(|nth| {
+                (1e6 * nth as f64 - 1e8 + 0.5) * step.0
+            }));
+            let mut after = before;
+            after.iter_mut().for_each(|quad| step.round(quad));
+            let [before, after] = [&before, &after].map(|it| it.as_flattened().as_flattened());
+            let moved = norm(&Vec::from_iter(before.iter().zip(after).map(|(a, b)| a - b)));
+            assert!(errors.narrowed(Some(step)) == Errors { expansions: expansions + moved, rounding: 7.0 });
+            assert!((expansions / 64.0..=expansions / 32.0).contains(&moved));
+        }
+        assert!(Errors { expansions: 0.0, rounding: 1.0 }.step().is_none());
+    }
 }

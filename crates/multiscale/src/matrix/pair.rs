@@ -60,6 +60,11 @@ pub(crate) struct Pair {
 }
 
 impl Pair {
+    /// The sum of the seals of a mask.
+    pub fn seal_of(&self, mask: Mask) -> Fingerprint {
+        bits(mask).map(|bit| self.seals[bit]).sum()
+    }
+
     /// Takes the seals of a mask from the quads as they are now.
     #[inline]
     pub fn seal(&mut self, cells: [usize; 2], mask: Mask) {

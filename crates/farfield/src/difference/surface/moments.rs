@@ -23,6 +23,17 @@ const LONGEST_SERIES: usize = 32;
 /// A term at a site is off by so many roundoffs of its size in the plane, and by the second for each degree (Lemma 38).
 const SITE_ROUNDINGS: [u16; 2] = [10, 16];
 
+/// By degree, the most by which [narrowing](About::narrow) moves a term's moments, as a share of the bound on their norm. The terms of
+/// a series fall faster than this grows. It must grow by more than twice with each degree (Lemma 38).
+pub(super) const NARROWING: [f64; DEGREES] = {
+    let (mut shares, mut share, mut degree) = ([0.0; DEGREES], 64.0 * f64::EPSILON, 1);
+    while degree < DEGREES {
+        (shares[degree], share) = (share, 3.4 * share);
+        degree += 1;
+    }
+    shares
+};
+
 const TERMS: usize = Radial::terms(Radial::MOST_ORDER);
 /// What the [moments](Multipole::moments) of a cell take.
 pub(crate) const ROWS: usize = size_of::<Moments>() / size_of::<Lanes>();
@@ -36,7 +47,9 @@ pub(super) struct Moments {
     pub centre: Centre,
     /// No coordinate is larger. All that follows is in this unit.
     pub radius: f64,
-    spare: [f64; 3],
+    /// 1 if the moments have been [narrowed](About::narrow), and otherwise 0.
+    pub narrowed: f64,
+    spare: [f64; 2],
     /// By degree, the largest norm of a term's moments over the term's size at `|z| = 1`, the root of the mass and the degree's
     /// factorial. Without that factorial they never rise.
     pub powers: [f64; DEGREES],
@@ -185,6 +198,35 @@ impl About {
             }
         }
         Multipole { moments: rows, ..multipole }
+    }
+
+    /// Rounds each term's moments to multiples of a power of two, so that they can travel in under half the bytes. They must have
+    /// been [finished](Self::finish) with this `mass`. An expansion from them is charged for it.
+    pub fn narrow(multipole: &mut Multipole, mass: f64) {
+        let Moments { narrowed, powers, of_quads, .. } =
+            bytemuck::from_bytes_mut(bytemuck::cast_slice_mut(&mut multipole.moments));
+        let mut factorials = [1.0; DEGREES];
+        (1..DEGREES).for_each(|n| factorials[n] = factorials[n - 1] * n as f64);
+        *narrowed = 1.0;
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                for (term, &[m, k]) in Radial::exponents().iter().enumerate() {
+                    let degree = m + 2 * k;
+                    let norm = powers[degree] * mass.sqrt() * factorials[degree];
+                    let allowed = NARROWING[degree] * norm / (factorials[k] * factorials[m + k]);
+                    // Both parts of sixteen moments move by up to half a step.
+                    let most = 2.0 * allowed / (2.0 * PANEL as f64).sqrt();
+                    if !(1e-150..1e150).contains(&most) {
+                        continue;
+                    }
+                    let step = libm::scalbn(1.0, libm::ilogb(most));
+                    for part in of_quads.iter_mut().flat_map(|quad| &mut quad[term]) {
+                        *part = (*part * step.recip()).round_ties_even() * step + 0.0;
+                    }
+                }
+            },
+        );
     }
 }
 
