@@ -3,7 +3,7 @@
 > A profile of a warm point by kernel, what tuning them gained, and why the sphere's far field stays as it is.
 
 **Problem.** A warm point took 46 µs a site, and its arithmetic at the peak of the core would take 16. The widest gaps were the series and rotations, the store of pairs, and the factors and traces.
-The aim was to close a good part of them. **It was missed: a point is 1.0 to 1.08 times cheaper.**
+The aim was to close a good part of them. **It was missed: a point is 0.99 to 1.09 times cheaper.**
 
 All times are µs a site on one thread of a busy Xeon, whose cores each ran two threads. The same work took 53 to 83 there. So two programs ran side by side, and a profile is scaled by the kernels that both share.
 A kernel by itself was timed in one process with its old form, in 61 turns each, and the figure is the median ratio. No AMD CPU was at hand, so AVX2 is `CHOLLA_KERNELS=avx2`.
@@ -58,13 +58,14 @@ With AVX2 at 100,000 sites, from one run of each. The entries, rotations and tra
 | the process, as it was measured | 108, **104** | 118, **114** | 247, **241** | 254, **241** |
 
 `bench/paths.py` against b7944148, with AVX2 and five points of 40,000 sites from seed 77, gave a geometric mean of 1.02: uniform 1.01, cities 1.04, roads 0.99, swaths 1.04, raster 1.05, the sphere 1.00 and no nugget 0.99.
-All 84 answers agreed. The peak of memory was from 4% lower to 6% higher.
+With three points of 100,000 sites from seeds 78 and 79, uniform gave 1.00 and 1.05, and cities 1.09 and 1.02.
+All 116 answers agreed. The peak of memory was from 4% lower to 8% higher, which was not traced. The newer program also had some changes to the engine.
 
 ## What failed
 
 | Idea | Why |
 |---|---|
-| Order 22, which the moments allow once their highest degrees are dropped (the commit "Drop each cell's highest degrees from a series, and go to order 22") | Entries and rotations fell from 19.3 to 16.7, and series rose from 8.7 to 10.5. The runs differed by as much as that gain, and Lemma 38's constants would have changed. |
+| Order 22, which the moments allow once their highest degrees are dropped (474f450e) | Entries and rotations fell from 19.3 to 16.7, and series rose from 8.7 to 10.5. The runs differed by as much as that gain, and Lemma 38's constants would have changed. |
 | One lock for all the pairs of a tile (2a08d1cc) | The time moved to the writes. Reserving, counting and filling took 1.5, where they had taken 1.3. |
 | Unrolling the rotations | 0.88 to 1.26 times by mask with AVX-512, and nothing with AVX2 |
 | Tolerances of the pairs 3, 10 and 30 times looser | The first two saved nothing. The last saved 3 of 26, but took a third of the bound, and the regressions then had 12% more flops. |
