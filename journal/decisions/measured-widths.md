@@ -42,4 +42,7 @@ Each ends within 15% of the least time, and then stays.
 | Keep the times in a fit's saved experience | It would outlast a leader, but a clock's readings would enter what is replayed. After a change of leader a fit simply begins from the forecast again |
 | **Try only when the busy fraction is far off, and let the times decide** | Chosen |
 
-**Left open.** Trials have been run only in that simulation. Points that grow dearer during one can mislead it. Batches, the whole factor and narrow gangs still go by the forecast, and so does all memory.
+On 30 local nodes, a fit of 50,000 sites went from 25 to all 30, was a tenth slower, and stayed. The step was too small to be judged, and within the band that [keeps a gang steady](steady-gangs.md).
+Now a step of a tenth is judged, and a measured width overrides the band.
+
+**Left open.** Trials have not been run on separate machines. Points that grow dearer during one can mislead it. Batches, the whole factor and narrow gangs still go by the forecast, and so does all memory.

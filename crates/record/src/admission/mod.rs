@@ -156,6 +156,8 @@ pub struct Queue {
     /// All that it ever had.
     pub submitted: u64,
     pub want: Want,
+    /// Whether its useful width is by its own times, and not by a forecast.
+    pub is_measured: bool,
     /// The cluster's latest run when it was last served.
     pub since: RunId,
     /// The first run after its latest evaluation ended. However long ago that began, the fit's next turn comes after those

@@ -32,7 +32,11 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
     let is_steady = |&i: &usize| {
         let (queue, ratio) = (&queues[i], survivors[i].len() as f64 / fair[i] as f64);
         let goes_point_by_point = queue.submitted > 0 && queue.unfinished <= 1;
-        goes_point_by_point && queue.last_gang.len() >= WIDE && ratio.max(ratio.recip()) <= NEAR
+        let is_too_wide = queue.is_measured && survivors[i].len() > queue.want.useful;
+        goes_point_by_point
+            && !is_too_wide
+            && queue.last_gang.len() >= WIDE
+            && ratio.max(ratio.recip()) <= NEAR
     };
     let mut steady = Vec::from_iter((0..queues.len()).filter(is_steady));
     steady.iter().for_each(|&i| shares[i].of_fit = survivors[i].len());

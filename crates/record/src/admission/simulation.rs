@@ -281,3 +281,9 @@ fn a_lone_analyst_ends_near_the_fastest_width() {
         assert_eq!(world.run(150).moves, 0);
     }
 }
+
+#[test]
+fn a_trial_that_the_cluster_cuts_short_is_taken_back_too() {
+    let mut world = World::new(30, 1, 25, |width| [1.3 * (width / 25.0).sqrt(), 0.8]);
+    assert_eq!((world.run(120).moves, world.widths()), (2, vec![25]));
+}

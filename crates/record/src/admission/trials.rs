@@ -15,8 +15,8 @@ const BUSY: [f64; 2] = [0.25, 0.55];
 const STEPS: [f64; 2] = [0.5, 1.5];
 /// A wider gang must be faster by this factor. A narrower one must only be no slower.
 const WORTHWHILE: f64 = 1.05;
-/// Widths, and forecasts of them, are about the same if they are within this factor.
-const ALIKE: f64 = 1.25;
+/// Widths that are within this factor are too alike for their times to tell them apart.
+const ALIKE: f64 = 1.1;
 
 /// What one point took.
 #[derive(Clone, Copy)]
@@ -66,7 +66,7 @@ impl Trials {
         self.forecast = Some(forecast);
         if let Some(useful) = self.useful {
             job.demand.useful_nodes = useful;
-            queue.want = Want::of(&job.demand, None);
+            (queue.want, queue.is_measured) = (Want::of(&job.demand, None), true);
         }
     }
 
