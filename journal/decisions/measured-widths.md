@@ -43,6 +43,6 @@ Each ends within 15% of the least time, and then stays.
 | **Try only when the busy fraction is far off, and let the times decide** | Chosen |
 
 On 30 local nodes, a fit of 50,000 sites went from 25 to all 30, was a tenth slower, and stayed. The step was too small to be judged, and within the band that [keeps a gang steady](steady-gangs.md).
-Now a step of a tenth is judged, and a measured width overrides the band.
+Now a step of a tenth is judged, and a measured width overrides the band: that fit is back on 25 after four points.
 
 **Left open.** Trials have not been run on separate machines. Points that grow dearer during one can mislead it. Batches, the whole factor and narrow gangs still go by the forecast, and so does all memory.
