@@ -64,6 +64,13 @@ impl Attempt {
         }
     }
 
+    /// Has a stored `problem` work out and keep what this attempt will need whatever its point: the mean's design, and any landmarks.
+    pub fn prime(&self, problem: &Problem) {
+        if self.unsuited_to(problem).is_none() {
+            drop(self.setup(problem, problem));
+        }
+    }
+
     /// The verdict, if a stored `problem` turns out to have few stations, or stations that its model cannot merge.
     pub fn unsuited_to(&self, problem: &Problem) -> Option<Verdict> {
         let (stations, model) = (problem.stored().and(problem.stations())?, &self.request.model);

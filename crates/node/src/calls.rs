@@ -33,6 +33,7 @@ pub enum Service {
     Variances,
     Frontier,
     Push,
+    Order,
 }
 
 impl Service {

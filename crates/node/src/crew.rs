@@ -15,9 +15,10 @@ use optimizer::{Errand, Helper, Receipt, Subtotals};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
-use transport::Endpoint;
+use transport::{Endpoint, Peer};
 
 use super::calls::{self, Question, Service};
 use super::memory::sizes;
@@ -77,10 +78,18 @@ impl Crew {
         }
     }
 
-    /// Claims nodes for a fit whose evaluations will have about this `demand`. The claim lapses soon after this is dropped.
-    pub async fn keep_claiming(&self, node: &Node, fit: FitId, demand: Demand) -> Infallible {
+    /// Claims nodes for a fit whose evaluations will have about this `demand`, and lists them in `claimed` as a gang would. The
+    /// claim lapses soon after this is dropped.
+    pub async fn keep_claiming(
+        &self,
+        node: &Node,
+        (fit, demand): (FitId, Demand),
+        claimed: watch::Sender<Vec<Peer>>,
+    ) -> Infallible {
         loop {
-            if let Ok(nodes) = node.ledger.claim(fit, demand).await {
+            if let Ok(mut nodes) = node.ledger.claim(fit, demand).await {
+                nodes.sort_unstable_by_key(|peer| peer.id);
+                claimed.send_if_modified(|before| std::mem::replace(before, nodes.clone()) != nodes);
                 let others =
                     nodes.iter().filter(|&&peer| peer != self.endpoint.me()).map(|peer| peer.address);
                 let mut helpers = self.helpers.lock();

@@ -13,13 +13,14 @@ use covariance::Model;
 use futures_util::FutureExt;
 use ledger::{Drive, EvaluationState};
 use optimizer::{Estimate, Search, Start, Step, Value};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::crew::Crew;
 use super::memory::sizes;
 use super::records::Earlier;
-use super::{Node, pricing, records, requests};
+use super::{Node, head_start, pricing, records, requests};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_secs(30);
@@ -132,7 +133,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         let latest = node.ledger.assignments().borrow().drives.iter().find(|it| it.fit == drive.fit).cloned();
         let dataset = node.ledger.with_parts(latest.ok_or(ledger::Error::Superseded)?.dataset).await?;
         let (options, crew) = (spec.clone(), Arc::new(Crew::new(node, owner)));
-        let (demand, helpers) = (demand(node, drive, spec).filter(|_| earlier.is_none()), crew.clone());
+        let (expected, helpers) = (expected(node, drive, spec).filter(|_| earlier.is_none()), crew.clone());
         let chore = move |dataset: &geometry::Dataset, stop: &CancellationToken| {
             let (search, data) = Search::with_data(dataset, &options)?;
             let first =
@@ -142,9 +143,15 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
         let need = (bytes, what);
         let stalled = || node.ledger.report_stalled_search(drive.fit, bytes);
         let examined = node.datasets.examine(&drive.caller, (&dataset, thinning), need, stalled, chore);
+        let claim = async {
+            let (ledger::Submission { attempt, demand, .. }, (claims, claimed)) =
+                (expected?, watch::channel(Vec::new()));
+            let claiming = crew.keep_claiming(node, (drive.fit, demand), claims);
+            Some(tokio::join!(claiming, head_start::lead(node, (drive, &dataset), attempt, claimed)).0)
+        };
         let begun = tokio::select! {
             begun = node.datasets.ailments().duty(node.is_late(began), examined) => begun,
-            Some(never) = async { Some(crew.keep_claiming(node, drive.fit, demand?).await) } => match never {},
+            Some(never) = claim => match never {},
         };
         match begun {
             Err(error) if error.retryable && Instant::now() < *deadline.get_or_insert_with(give_up_at) => {}
@@ -155,13 +162,13 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
     }
 }
 
-/// About what an evaluation of this fit will need, if it can use more than one node.
-fn demand(node: &Node, drive: &Drive, spec: &Optimize) -> Option<ledger::Demand> {
+/// About what the first evaluation of this fit will be, if it can use more than one node.
+fn expected(node: &Node, drive: &Drive, spec: &Optimize) -> Option<ledger::Submission> {
     let model = spec.model().ok()?.with("nugget", 0.1);
     let request = request(spec, &model, model.names().map(Into::into).collect());
     let (submission, _) =
         pricing::submission(request, requests::census(&drive.dataset), None, None, node.machine).ok()?;
-    (submission.demand.useful_nodes > 1).then_some(submission.demand)
+    (submission.demand.useful_nodes > 1).then_some(submission)
 }
 
 /// For an evaluation of a search, with the `derivatives` by some parameters.

@@ -13,6 +13,7 @@ mod duties;
 mod error;
 pub(crate) mod evaluating;
 mod folder;
+mod head_start;
 mod host;
 pub mod http;
 pub(crate) mod inquiries;

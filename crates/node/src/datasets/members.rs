@@ -72,6 +72,23 @@ impl Question for Excerpt {
     type Answer = Answer;
 }
 
+/// A run that uses a stored form.
+pub enum Party {
+    /// The ledger has it, and says who is in its gang.
+    Assigned(RunId),
+    /// It is [only expected](crate::head_start), and its gang stays as it is.
+    Expected(Box<Run>),
+}
+
+impl Party {
+    pub fn run(&self) -> RunId {
+        match self {
+            Self::Assigned(id) => *id,
+            Self::Expected(run) => run.run,
+        }
+    }
+}
+
 /// Those of the oldest run that uses one stored form.
 pub struct Members {
     asking: Arc<Asking>,
@@ -83,7 +100,7 @@ pub struct Members {
 }
 
 struct Asking {
-    runs: Mutex<Vec<Weak<RunId>>>,
+    runs: Mutex<Vec<Weak<Party>>>,
     at_once: usize,
     endpoint: Endpoint,
     ledger: Ledger,
@@ -112,7 +129,7 @@ impl Members {
     }
 
     /// The run's gang may be asked for as long as the result is held.
-    pub fn join(&self, run: RunId) -> Arc<RunId> {
+    pub fn join(&self, run: Party) -> Arc<Party> {
         let (run, mut all) = (Arc::new(run), self.asking.runs.lock());
         all.retain(|run| run.strong_count() > 0);
         all.push(Arc::downgrade(&run));
@@ -189,15 +206,17 @@ impl Gang for Members {
 }
 
 impl Asking {
-    /// Looks at the oldest of the runs that the ledger still has, as it is now.
+    /// Looks at the oldest of the runs that the ledger still has, as it is now. If there is none, one that is expected will do.
     fn with_run<T>(&self, look: impl FnOnce(&Run) -> T) -> Result<T, Unreadable> {
-        let (ids, assignments) = (
-            self.runs.lock().iter().filter_map(|run| Some(*run.upgrade()?)).collect_vec(),
-            self.ledger.assignments(),
-        );
+        let (parties, assignments) =
+            (self.runs.lock().iter().filter_map(Weak::upgrade).collect_vec(), self.ledger.assignments());
         let now = assignments.borrow();
-        let run = ids.into_iter().find_map(|id| now.runs.iter().find(|it| it.run == id));
-        run.map(look).ok_or(Unreadable::Withdrawn)
+        let assigned = parties.iter().find_map(|party| now.runs.iter().find(|it| it.run == party.run()));
+        let expected = parties.iter().find_map(|party| match &**party {
+            Party::Assigned(_) => None,
+            Party::Expected(run) => Some(&**run),
+        });
+        assigned.or(expected).map(look).ok_or(Unreadable::Withdrawn)
     }
 
     /// The run, and the member unless that is this node.
@@ -292,9 +311,11 @@ impl Asking {
         let is_in =
             |run: &Run| run.run == excerpt.run && run.survivors().iter().any(|it| it.address == member);
         let mut assignments = self.ledger.assignments();
+        let leaves =
+            async { while self.with_run(is_in).unwrap_or(false) && assignments.changed().await.is_ok() {} };
         tokio::select! {
             has_it = timeout(SOUGHT_FOR, answer) => has_it.ok()?.then_some(member),
-            _ = assignments.wait_for(|now| !now.runs.iter().any(is_in)) => None,
+            () = leaves => None,
         }
     }
 

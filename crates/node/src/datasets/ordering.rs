@@ -8,7 +8,7 @@ use ledger::Run;
 use likelihood::{Attempt, Refusal};
 
 use super::cache::{Lease, Origin};
-use super::members::Members;
+use super::members::{Members, Party};
 use super::stored::{Stored, Subscription};
 use super::view::View;
 use super::{Allotment, Datasets};
@@ -23,7 +23,12 @@ impl Datasets {
             self.cache.forget_stored(|it| Arc::ptr_eq(it, &stored));
             stored = self.stored(run, attempt);
         }
-        self.uses.subscribe(run.run, stored)
+        self.uses.subscribe(Party::Assigned(run.run), stored)
+    }
+
+    /// The same for a `run` that is only expected.
+    pub fn subscribe_ahead(&self, run: &Run, attempt: &Attempt) -> Subscription {
+        self.uses.subscribe(Party::Expected(run.clone().into()), self.stored(run, attempt))
     }
 
     /// Opens the problem, or takes it from the cache. The run's reservation covers its memory.

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 use transport::Endpoint;
 
 use super::files::HOLD;
-use super::members::{Answer, Excerpt, Members};
+use super::members::{Answer, Excerpt, Members, Party};
 use super::view::View;
 use crate::blocking::StopWhenDropped;
 use crate::calls;
@@ -37,7 +37,7 @@ pub struct Stored {
 /// One run's use of a stored form.
 struct Use {
     stored: Arc<Stored>,
-    run: Arc<RunId>,
+    party: Arc<Party>,
     /// The records that other members are waiting for.
     making: Mutex<HashMap<Name, Making>>,
     stop: StopWhenDropped,
@@ -84,10 +84,10 @@ impl Uses {
         uses
     }
 
-    pub fn subscribe(&self, run: RunId, stored: Arc<Stored>) -> Subscription {
+    pub fn subscribe(&self, party: Party, stored: Arc<Stored>) -> Subscription {
         let (making, stop) = Default::default();
-        let own = Arc::new(Use { run: stored.members.join(run), stored, making, stop });
-        self.0.send_modify(|uses| _ = uses.insert(run, own.clone()));
+        let own = Arc::new(Use { party: stored.members.join(party), stored, making, stop });
+        self.0.send_modify(|uses| _ = uses.insert(own.party.run(), own.clone()));
         Subscription { own, uses: self.clone() }
     }
 
@@ -127,7 +127,7 @@ impl Use {
         let threads = if wanted.home == Home::Everyone { stored.threads } else { 1 };
         let make =
             move || reading(|| geometry::with_threads(threads, || drop(KINDS.serve(&stored.store, &wanted))));
-        let job = Job::new(Some(*self.run), self.stop.flag());
+        let job = Job::new(Some(self.party.run()), self.stop.flag());
         _ = std::thread::Builder::new().name("records".into()).spawn(move || {
             let _within = runtime.enter();
             _ = done.send(job.perform(|| geometry::interruptible(stop, make)).unwrap_or(Ok(())));

@@ -117,6 +117,12 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
     [0, whole + besides]
 }
 
+/// What each of so many `nodes` takes to order a dataset ahead of such an attempt, which has no tiles to share that with.
+pub fn head_start(n: usize, attempt: &Attempt, nodes: usize) -> u64 {
+    let [spread, on_each] = inputs(n, attempt);
+    on_each + 2 * spread / nodes.max(1) as u64
+}
+
 /// The milliseconds that each of those nodes spends on the mean's basis, which grow with the square of its terms.
 pub fn milliseconds_for_mean(n: usize, request: &Request) -> u64 {
     (5 * n as u64 + new_sites(request)) * request.mean.terms().pow(2) as u64 / PRODUCTS_A_MILLISECOND
