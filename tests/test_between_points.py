@@ -8,7 +8,7 @@ import uuid
 import numpy as np
 import pandas as pd
 import pytest
-from cluster import Cluster, Refused, members, wait_until
+from cluster import Cluster, Refused, history, members, wait_until
 from samples import POINT, sites
 
 
@@ -89,3 +89,28 @@ def test_a_member_and_then_the_leader_may_be_lost_between_two_points(tmp_path):
             cluster.kill(victim)
             harmed.append(bits(twin, step, asked))
         assert harmed == calm
+
+
+def test_a_fits_nodes_order_its_sites_while_it_searches_and_may_be_lost_meanwhile(tmp_path):
+    with Cluster(4, tmp_path) as cluster:
+        dataset = cluster.upload(sites(80_000))
+
+        def logged(text):
+            return [node for node in range(4) if text in (tmp_path / f"node-{node}.log").read_text()]
+
+        def first_point(fit, node):
+            def submitted():
+                with contextlib.suppress(Refused):
+                    return history(cluster, fit, node)
+
+            wait_until(submitted, "the end of the search", 600)
+            answer = cluster.result(fit, 0, node)
+            cluster.request("POST", f"/v1/fits/{fit}/cancel", node=node)
+            return answer["parameters"], answer["loglik"], answer["report"]["checksum"]
+
+        fit = cluster.new_fit(dataset, optimize={})
+        driver = wait_until(lambda: logged("driving a fit"), "a driver")[0]
+        helper = wait_until(lambda: set(logged("ordering ahead")) - {driver}, "a head start").pop()
+        cluster.kill(helper)
+        harmed = first_point(fit, driver)
+        assert harmed == first_point(cluster.new_fit(dataset, driver, optimize={}), driver)
