@@ -48,7 +48,8 @@ def test_a_connection_that_has_submitted_gives_its_next_request_no_rights(cluste
 def noise(rows):
     """Under `near_zero` its log-likelihood is near zero, so that the pilot is long."""
     rng = np.random.default_rng(1)
-    return pd.DataFrame({"x": rng.random(rows), "y": rng.random(rows), "value": 0.24 * rng.normal(size=rows)}).to_csv(index=False)
+    table = pd.DataFrame({"x": rng.random(rows), "y": rng.random(rows), "value": 0.24 * rng.normal(size=rows)})
+    return table.to_csv(index=False)
 
 
 def near_zero(step):
@@ -61,8 +62,11 @@ def test_a_point_learns_from_the_latest_answer_whichever_connection_asked_for_th
         taught = []
         for step in range(5):
             point = near_zero(step) | {"nugget": 0.5}
-            seq = cluster.submit(fit, point) if step == 2 else submit(cluster.token, fit, {"parameters": point})[1]["seq"]
-            taught.append(cluster.result(fit, seq)["report"]["learned_from"])
+            if step == 2:
+                cluster.submit(fit, point)
+            else:
+                submit(cluster.token, fit, {"parameters": point})
+            taught.append(cluster.result(fit, step)["report"]["learned_from"])
     assert taught == [None, 0, 1, 2, 3]
 
 

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use ledger::{Caller, Digest, FitId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::submitter::LastSubmission;
 use crate::shares::{Claim, Shares};
 
 /// A new connection has this long to show its token. Without that, a flood would push it out before it could.
@@ -53,7 +53,17 @@ pub struct Pass {
     displaceable: Displaceable,
     kept: Shares,
     claim: Arc<OnceLock<Claim>>,
-    pub last_submission: LastSubmission,
+    pub last_submission: Arc<Mutex<Option<Submitted>>>,
+}
+
+/// What a connection remembers of a submission. It only says what to ask the ledger at the next, so it changes no answer.
+pub struct Submitted {
+    pub token: Digest,
+    /// As the request's `Holding` had it.
+    pub bearer: (Caller, Option<Digest>),
+    pub fit: FitId,
+    /// Its place, if the next one is likely to learn from it.
+    pub teacher: Option<u64>,
 }
 
 impl Room {

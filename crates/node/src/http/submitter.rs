@@ -3,34 +3,18 @@
 //! Each read is a round trip to the leader and another to the voters, while the fit's gang waits. An optimizer sends its points
 //! over one connection. So the connection remembers enough of its last submission to ask for all of them at once.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use api::Error;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures_util::future::OptionFuture;
-use ledger::{Caller, Digest, Evaluation, Fit, FitId};
+use ledger::{Caller, Evaluation, Fit};
 use likelihood::Experience;
-use parking_lot::Mutex;
 
 use super::app::App;
 use super::extract::{Bearer, Key, Path};
-use super::room::Pass;
-
-/// A connection's last submission. It only says what to ask the ledger, so it changes no answer.
-#[derive(Clone, Default)]
-pub struct LastSubmission(Arc<Mutex<Option<Submitted>>>);
-
-#[derive(Clone)]
-struct Submitted {
-    token: Digest,
-    /// As the request's `Holding` had it.
-    bearer: (Caller, Option<Digest>),
-    fit: FitId,
-    /// Its place, if the next one is likely to learn from it.
-    teacher: Option<u64>,
-}
+use super::room::{Pass, Submitted};
 
 /// Who submits, and to what.
 pub struct Submitter {
@@ -54,7 +38,7 @@ impl FromRequestParts<App> for Submitter {
         let is_alike = |it: &Submitted| {
             it.token == token && key.is_ok() && path.as_ref().is_ok_and(|Path(id)| *id == it.fit)
         };
-        let last = memory.0.lock().take().filter(is_alike);
+        let last = memory.lock().take().filter(is_alike);
         let caller = match &last {
             // A token always stands for the same caller. If it is no longer in force, reading the fit fails.
             Some(last) => app.holding.bearer.get_or_init(|| last.bearer.clone()).0.clone(),
@@ -82,7 +66,7 @@ impl FromRequestParts<App> for Submitter {
             }
             let teacher = (learns && fit.settled == fit.submitted).then_some(fit.submitted);
             let bearer = app.holding.bearer.get().cloned();
-            *memory.0.lock() = bearer.map(|bearer| Submitted { token, bearer, fit: id, teacher });
+            *memory.lock() = bearer.map(|bearer| Submitted { token, bearer, fit: id, teacher });
         }
         Ok(Self { caller, key: key.0, fit, latest })
     }
