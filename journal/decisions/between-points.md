@@ -62,7 +62,7 @@ A release that does not know the mark sends signs of life as it did.
 The nodes that a fit claims are mostly idle while its driver reads, orders and surveys the data. They now make the stored form meanwhile, in the places that the first gang is likely to give them.
 On six nodes with 800,000 sites of `cities`, the time from the first evaluation's submission to its first task fell from 2.7 and 2.5 s to 0.15 and 0.15. The search took 9.5 and 11.5 s, against 11.5 and 11.4.
 
-An evaluation that only orders would have had repairs for free, but it would take a place in the fit, and admission would count its nodes as busy while they run errands. So this stays outside the ledger. The driver asks each node four times a second,
+An evaluation that only orders would have had repairs for free, but it would take a place in the fit, and admission would count its nodes as busy while they run errands. So this stays outside the ledger. The driver asks each node twice a second,
 a node gives up for any run or if it has no memory to spare, and any failure leaves the ordering to the first evaluation.
 
 What is left on the driver of a quiet machine: 1.25 s to read and order the rows for the approximation, and 0.9 s for the blocks' neighbours. Neither was changed.

@@ -147,7 +147,7 @@ async fn begin(node: &Node, drive: &Drive, spec: &Optimize) -> Result<(Search, S
             let (ledger::Submission { attempt, demand, .. }, (claims, claimed)) =
                 (expected?, watch::channel(Vec::new()));
             let claiming = crew.keep_claiming(node, (drive.fit, demand), claims);
-            Some(tokio::join!(claiming, head_start::lead(node, (drive, &dataset), attempt, claimed)).0)
+            Some(tokio::join!(claiming, head_start::lead(node, drive, attempt, claimed)).0)
         };
         let begun = tokio::select! {
             begun = node.datasets.ailments().duty(node.is_late(began), examined) => begun,

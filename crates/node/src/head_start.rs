@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use ledger::{Dataset, Drive, Run, RunId};
+use ledger::{Drive, Run, RunId};
 use likelihood::Attempt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -26,9 +26,10 @@ use super::datasets::Allotment;
 use super::memory::sizes;
 use super::{Node, blocking, records};
 
-/// How often the driver asks each node. A node that it has not asked for the second of these gives up.
-const RENEWAL: Duration = Duration::from_millis(250);
-const LAPSE: Duration = Duration::from_millis(1_500);
+/// The driver asks each node this often, unless they are so many that it would ask more than one in the second of these times.
+const RENEWAL: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(5)];
+/// A node gives up if it has not been asked for so many renewals.
+const LAPSE: u32 = 3;
 /// Fits that arrive together change each other's shares at first. So the nodes must have been the same for this long.
 const SETTLED: Duration = Duration::from_millis(300);
 /// After so many gangs, the first evaluation is left to order the dataset.
@@ -64,14 +65,16 @@ struct Part {
 /// Has the `claimed` nodes order a fit's dataset, if its `first` attempt will be on the stored form. It never returns.
 pub async fn lead(
     node: &Node,
-    (drive, dataset): (&Drive, &Dataset),
+    drive: &Drive,
     first: Bytes,
     mut claimed: watch::Receiver<Vec<Peer>>,
 ) -> Infallible {
     let suits = |it: Attempt| {
         // With either of these, the order depends on where the search ends.
         let likelihood::Request { model, marks, .. } = it.request();
-        it.suits_stored_form(dataset.n) && model.metric().anisotropy.is_none() && marks.replicate.is_none()
+        it.suits_stored_form(drive.dataset.n)
+            && model.metric().anisotropy.is_none()
+            && marks.replicate.is_none()
     };
     let tries = if records::attempt(&first).is_some_and(suits) { MOST_TRIES } else { 0 };
     for _ in 0..tries {
@@ -82,7 +85,7 @@ pub async fn lead(
             run: rand::random::<u64>() | 1 << 63,
             fit: drive.fit,
             analyst: drive.caller.owner.clone(),
-            dataset: dataset.clone(),
+            dataset: drive.dataset.clone(),
             width: gang.len(),
             gang,
             attempt: first.clone(),
@@ -102,17 +105,21 @@ pub async fn lead(
             _ = claimed.changed() => {}
         }
         if run.width > 1 {
-            sleep(LAPSE).await;
+            sleep(LAPSE * renewal(&run)).await;
         }
     }
     pending().await
+}
+
+fn renewal(run: &Run) -> Duration {
+    RENEWAL[0].max(RENEWAL[1] * run.width as u32)
 }
 
 /// Returns whether every member of a `run` has the form, as soon as that is known.
 async fn order(node: &Node, run: &Run) -> bool {
     let mut question = Order { id: run.run, run: Some(ledger::encode_message(run)) };
     loop {
-        let ask = |peer: &Peer| calls::ask(&node.endpoint, peer.address, &question, LAPSE / 2);
+        let ask = |peer: &Peer| calls::ask(&node.endpoint, peer.address, &question, renewal(run));
         let stages = join_all(run.gang.iter().map(ask)).await;
         if stages.iter().all(|&it| it == Some(Stage::Done)) {
             return true;
@@ -121,7 +128,7 @@ async fn order(node: &Node, run: &Run) -> bool {
         } else if !stages.contains(&None) {
             question.run = None;
         }
-        sleep(RENEWAL).await;
+        sleep(renewal(run)).await;
     }
 }
 
@@ -163,7 +170,7 @@ impl Part {
             pending().await
         };
         let lapse = async {
-            while let due = { *self.asked.lock() + LAPSE }
+            while let due = { *self.asked.lock() + LAPSE * renewal(run) }
                 && Instant::now() < due
             {
                 sleep_until(due).await;
@@ -178,6 +185,10 @@ impl Part {
     /// Returns only if it fails. The first evaluation then meets the same trouble, and reports it.
     async fn order(&self, node: &Node, run: &Run) -> Option<Infallible> {
         let attempt = records::attempt(&run.attempt)?;
+        let run = &Run {
+            dataset: Box::pin(node.ledger.with_parts(run.dataset.clone())).await.ok()?,
+            ..run.clone()
+        };
         let (account, owner) = (node.account.clone(), run.analyst.clone());
         let bytes = sizes::head_start(run.dataset.n, &attempt, run.width);
         let reservation = Arc::new(blocking(move || account.try_reserve(&owner, bytes)).await?);
