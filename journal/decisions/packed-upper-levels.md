@@ -9,12 +9,21 @@ The aim was 0.4 GB for a later point of `cities`. **That is missed:** most of a 
 
 ## The bytes
 
-These are exact counts in GB, before and after, for 800,000 sites on 42 nodes. The later point is the second, with a range 1% longer.
+These are exact counts in GB, before and after, for 800,000 sites on 42 nodes. The later point is the second, with a range 1% longer ([all runs](../runs/results/packed-upper-levels.txt)).
 *Rough* is the sites of `cities` at the model of `medium`, which has kriging weights.
 
-A first point of *rough* moves 3.47 GB where it moved 5.89.
+| | `cities`: first | later | *rough*: first | later | the sphere: first | later |
+|---|---|---|---|---|---|---|
+| moments and rotations (`Branch`) | 1.24 → 0.64 | 0.07 → 0.04 | 2.02 → 1.02 | 0.26 → 0.13 | 1.43 → 0.77 | 0.03 → 0.04 |
+| near pairs (`Band`) | 1.13 → 0.59 | 0.20 → 0.12 | 2.11 → 1.17 | 0.26 → 0.16 | 1.36 → 0.79 | 0.25 → 0.16 |
+| kriging weights | | | 0.58 → 0.10 | 0.11 → 0.02 | 0.40 | 0.00 → 0.03 |
+| the far field's exports | 0.52 | 0.37 | 0.51 | 0.36 | 1.36 → 0.74 | 0.98 → 0.56 |
+| slices of probes and of residuals | 0.46 | 0.20 | 0.56 | 0.24 | 0.54 | 0.24 |
+| **all** | **3.45 → 2.30** | **0.89 → 0.77** | **5.89 → 3.47** | **1.28 → 0.97** | **5.17 → 3.30** | **1.54 → 1.07** |
 
-Each class has one change, so its row is what that change gains by itself. The machine was overloaded twofold, so no time is claimed.
+The sphere was run before the weights were packed. What a later point is sent of the basis depends on how the shares have moved, which follows measured times. `strong` was not counted.
+
+Each class has one change, so its row is what that change gains by itself. The machine was overloaded twofold, so no time is claimed. On the sphere, packing took the exports' tasks from 3.8 to 5.5 core-seconds, and the products from 52 to 55 (one run each). The 0.42 GB are worth 4 at 10 ns a byte, and 10 at the 25 ns that separate machines have shown.
 
 ## The design
 
@@ -44,6 +53,9 @@ The old failure was put down to wide boxes, without a measurement. This is the t
 | **30** | 0.0018 | 0.0024 | 0.15 |
 | any | 3,600 | | |
 | 30, with one more bit saved for each degree in latitude | | 0.026 | 0.14 |
+
+A first test of this passed without the limit: its regions had 2,000 sites. The failure needs a region that is small enough to be interpolated whole round a pole, as one of 512 sites is.
+Eleven grids and models, global and polar, pass at their first attempt. At 800,000 scattered sites the term is 0.0016. The two million sites that the old rounding had troubled were not run again.
 
 The plane has 0.002 to 0.005. The last row was a wrong guess: moments against Chebyshev's polynomials looked as if they could spare the bit that prediction saves on powers.
 

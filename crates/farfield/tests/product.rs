@@ -5,7 +5,8 @@ mod common;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model};
-use farfield::{Errors, Operator, Tree};
+use farfield::{Errors, Operator, Outline, Tree};
+use geometry::{Hierarchy, Sites};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tile::{PANEL, dot};
@@ -130,19 +131,22 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
     }
 }
 
-/// The frames near its poles are narrow in kilometres, and span most longitudes. Those elsewhere are packed.
+/// A region round a pole spans all longitudes, and is small enough to be interpolated whole. Rounding its moments would move the
+/// product by three tolerances.
 #[test]
 fn narrowing_shrinks_the_exports_of_a_global_grid_and_hardly_moves_its_product() {
-    let grid = itertools::iproduct!(0..360, 1..=60);
-    let grid = grid.map(|(lon, row)| [f64::from(lon) - 180.0, 90.0 - 178.0 * f64::from(row) / 60.0]);
-    let (sites, tree) = common::tree_of(&geometry::Sites::from_lon_lat(grid), 11);
-    let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 5e3, 0.15, 0.05)));
-    let (mut rng, tolerance) = (ChaCha8Rng::seed_from_u64(5), 1e-6);
+    let grid = itertools::iproduct!(1..=60, 0..360);
+    let grid = grid.map(|(row, lon)| [f64::from(lon) - 180.0, 90.0 - 178.0 * f64::from(row) / 60.0]);
+    let sites = Sites::from_lon_lat(grid);
+    let sites = Arc::new(sites.select(&Hierarchy::new(&sites, 3).rows));
+    let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, sites.len(), 512)));
+    let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 5e3, 0.15, 0.05)).centred().unwrap());
+    let (mut rng, tolerance) = (ChaCha8Rng::seed_from_u64(5), 1e-5);
     let x = Vec::from_iter((0..sites.len() * 8).map(|_| rng.random_range(-1.7..1.7)));
     let operator = || Operator::new(tree.clone(), covariance.clone(), tolerance, 8).unwrap();
     let [(narrow, few), (wide, many)] = [operator().narrowed(&[1.0; 8]), operator()].map(|operator| {
         let rows = common::by_region((&tree, &operator), &x, 3, &|_, _| (), |region, vectors, _| {
-            Some(operator.export(region, vectors, |reader| reader != region).contents.rows())
+            Some(operator.export(region, vectors, |reader| reader == region + 1).contents.rows())
         });
         (common::multiply(&tree, &operator, &x, 3).0, rows.iter().sum::<usize>())
     });

@@ -28,7 +28,7 @@ const SPARE_BITS: i32 = 20;
 const MANY_SITES: usize = 50_000;
 /// A number of the usual size takes this many bits more than its ratio to the step.
 const HEAD_BITS: i32 = 3;
-/// Near a pole a small frame spans many longitudes, and its tables' coefficients then grow with the degree. So its moments keep every
+/// Near a pole a small frame spans many longitudes, and the coefficients of their powers then grow with the degree. So its moments keep every
 /// bit if it reaches more degrees of longitude from its middle than this (`journal/bugs/grids-near-a-pole.md`).
 const WIDEST_HALF: f64 = 30.0;
 /// Adding this rounds a number to a whole one, which then stands in the last bits.
