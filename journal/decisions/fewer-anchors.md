@@ -14,7 +14,7 @@ The figures are from the first 22 points of `bench/analysts.py`, on the data of 
 | and the former anchor | 6, 12, 114, 942 | 6, 5, 41, 301 | the same | not run |
 | and no doubling for caution | 5, 10, 97, 935 | not run | not run | not run |
 
-A new basis was counted if it took a twentieth of the point, so that count is rough. The sphere took one second pass for three, and the others as many as before.
+**The wider tolerance has since been removed,** so these figures, and those below, overstate what remains. A new basis was counted if it took a twentieth of the point, so that count is rough. The sphere took one second pass for three, and the others as many as before.
 
 **The former anchor.** The advice has the anchor before the present one. A point takes it if the present one will not serve, or if it is far nearer. It is forgotten within eight points, so that a late answer's record is no larger than it was.
 

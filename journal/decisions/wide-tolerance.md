@@ -1,6 +1,9 @@
 # A wider tolerance
 
-> A plain log-likelihood of many sites may have a bound of 9e-9.
+> Accepting a bound of 9e-9 was built, and taken out again.
+
+**The verdict.** ef7db18d built this, and the commit "Keep the tolerance at 5e-9" removed it. It buys speed by loosening the check, which the project's rules forbid, and its gain was never measured by itself.
+It also changed what a test of planted faults exercises: on that test's data the narrowed witness no longer applied (f7d03ac7). The rest of this page describes the design as it was built.
 
 **Problem.** The promise is 1e-8, and a bound had to be within 5e-9. The true error is about a hundredth of the bound. A factor of 1.8 is most of the step from 46 probes to 30, and on a gang every probe travels.
 

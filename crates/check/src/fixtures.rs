@@ -29,7 +29,6 @@ pub const PLAIN: Setting = Setting {
     effects: Effects { levels: 0, variance: 0.0 },
     predicts: false,
     least_size: 0.0,
-    has_wide_tolerance: false,
     may_be_rough: false,
     forms_are_dear: false,
     measurable: Parts::NONE,

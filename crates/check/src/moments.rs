@@ -228,7 +228,7 @@ mod tests {
 
     use super::*;
     use crate::fixtures::PLAIN;
-    use crate::{Checked, Setting, Sums};
+    use crate::{Checked, Sums};
 
     /// What the probes measure of a diagonal `F`, with one vector of data.
     fn measured(eigenvalues: &[f64], seed: u64) -> Moments {
@@ -317,22 +317,6 @@ mod tests {
             (checked.passes(), checked.logdet != estimate)
         };
         assert_eq!((0..30).map(outcome).dedup().collect_vec(), [(false, false), (true, true), (true, false)]);
-    }
-
-    /// A later answer may have to be moved by as much, to be in line with this one.
-    #[test]
-    fn an_answer_with_the_wide_tolerance_is_moved_by_at_most_a_fifth_of_the_promise() {
-        let moments = measured(&[1e-4, -1e-4].repeat(300), 1);
-        let estimate = -judged(&moments).squared_norm / 2.0;
-        let moved = |step: i32| {
-            let grams = Grams { quadratic: vec![(f64::from(step) - 180.0).into()], ..Grams::zeros(1) };
-            let sums = Sums { grams, moments: moments.clone(), ..Sums::default() };
-            let checked = Checked::new(&sums, &Setting { has_wide_tolerance: true, ..PLAIN });
-            assert!(!checked.passes() || checked.error() <= 9e-9 * checked.loglik.abs());
-            (checked.logdet - estimate).abs() / 2.0 / checked.loglik.abs()
-        };
-        let most = (0..400).map(moved).fold(0.0, f64::max);
-        assert!((1.5e-9..2.001e-9).contains(&most), "{most:e}");
     }
 
     #[test]

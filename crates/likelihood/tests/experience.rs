@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use common::{Spy, Trial, evaluation, far_field, problem, reshaped};
+use common::{Spy, Trial, far_field, problem, reshaped};
 use covariance::Model;
 use covariance::simulate::Case;
 use likelihood::faults::{self, Place};
@@ -124,19 +124,6 @@ fn a_rough_field_keeps_its_basis_over_a_long_step_and_passes_at_once() {
         assert!(matches!(verdict, Verdict::Answer(_)), "{nugget}");
         assert_eq!((rotations.get(), second.0.get()), (0, 0), "{nugget}");
     }
-}
-
-#[test]
-fn only_an_answer_to_which_nothing_is_added_has_the_wide_tolerance() {
-    let tolerance = |sites: usize, change: fn(Attempt) -> Attempt| {
-        let attempt = change(Attempt::first(Request::at(Case::Medium.model()), sites));
-        evaluation(&problem(Case::Medium, sites), &attempt, 1).setting().tolerance()
-    };
-    let many = Experience::FEWEST_SITES;
-    assert_eq!(tolerance(many, |plain| plain), 9e-9);
-    assert_eq!(tolerance(many, Attempt::leaving_room), 5e-9);
-    assert_eq!(tolerance(many, Attempt::borrowing_gradient), 5e-9);
-    assert_eq!(tolerance(many / 2, |plain| plain), 5e-9);
 }
 
 #[test]

@@ -138,16 +138,6 @@ fn so_does_the_method_for_many_stations() {
 /// With this many groups of sites, the two operators' differences are charged by their scatter and not by their sizes.
 #[test]
 fn a_fault_in_the_far_field_is_caught_or_bounded_where_its_witness_is_narrowed() {
-    assert!(plant_faults_in_the_far_field(Attempt::leaving_room));
-}
-
-#[test]
-fn a_fault_in_the_far_field_is_caught_or_bounded_with_the_wide_tolerance() {
-    plant_faults_in_the_far_field(|plain| plain);
-}
-
-/// Asserts that each is caught or bounded. Returns whether the witness was narrowed in the run without a fault.
-fn plant_faults_in_the_far_field(change: fn(Attempt) -> Attempt) -> bool {
     let (problem, request) = (problem(Case::Medium, 65_000), far_field(Case::Medium.model()));
     let (ended, visits) = (Ended::default(), Rc::new(Cell::new(0)));
     let with_fault = |spoilt: std::ops::Range<usize>, error: f64| {
@@ -158,15 +148,13 @@ fn plant_faults_in_the_far_field(change: fn(Attempt) -> Attempt) -> bool {
             }
         };
         visits.set(0);
-        let attempt = change(multiscale(request.clone(), 3, 128));
+        let attempt = multiscale(request.clone(), 3, 128);
         faults::with(fault, || Trial::on(1).run(&problem, attempt, ended.clone()).unwrap().0)
     };
     let Verdict::Answer(sound) = with_fault(0..0, 0.0) else { panic!("it fails with no fault") };
     let (sums, all) = (ended.0.take(), visits.get());
     let first = |name: &str, nth: usize| sums["far_field"][name][nth][0].as_f64().unwrap();
-    let [by_scatter, by_sizes] =
-        [first("net_witness", 0).abs() + 4.0 * first("witness", 1).sqrt(), first("witness", 0)];
-    println!("the witness is {by_scatter:e} by scatter, and {by_sizes:e} by sizes");
+    assert!(first("net_witness", 0).abs() + 4.0 * first("witness", 1).sqrt() < first("witness", 0));
     let is_stopped = |(nth, error): (usize, f64)| {
         let first = all * nth / 7;
         let Verdict::Answer(answer) = with_fault(first..first + all / 500, error) else { return true };
@@ -176,5 +164,4 @@ fn plant_faults_in_the_far_field(change: fn(Attempt) -> Attempt) -> bool {
     };
     let stopped = Vec::from_iter((3..).zip([1e-7, 1e-6, 1e-5, 1e-3]).map(is_stopped));
     assert!(stopped.contains(&true) && stopped.contains(&false), "{stopped:?}");
-    by_scatter < by_sizes
 }

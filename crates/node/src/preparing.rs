@@ -16,7 +16,6 @@ use likelihood::{Allowance, Attempt, Evaluation, Gang, Refusal, Verdict};
 use super::datasets::{Allotment, Rows, Subscription, View};
 use super::memory::Reservation;
 use super::prepared::{Holdings, Prepared, Stopwatch};
-use super::records::{self, Asked};
 use super::{Node, batches, maps};
 
 /// Returns the prepared run, or else the verdict if that is known without running it.
@@ -88,9 +87,6 @@ async fn prepare_within(
     }
     if !node.anchors.supply(&node.ledger, (run, &lease.problem), &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
-    }
-    if records::decode::<Asked>(&run.request).is_ok_and(|it| it.neighbours.is_some()) {
-        attempt = attempt.leaving_room();
     }
     if run.width > 1 && !run.is_alike {
         attempt = attempt.on_unlike_kernels();
