@@ -169,6 +169,20 @@ async fn a_receipt_is_awaited_until_its_parcel_has_arrived_or_is_lost() {
     eventually(|| !receipt.is_awaited()).await;
 }
 
+/// A run ignores a peer's questions while a receipt for that peer is awaited, so nothing else may ever use this link.
+#[tokio::test]
+async fn a_link_that_is_cut_before_an_earlier_parcel_is_acknowledged_is_replaced() {
+    let (a, (b, faults)) = (endpoint().await, behind_a_relay().await);
+    let (mut inbox, [first, second]) = (inbox(&b), <[Receipt; 2]>::default());
+    a.post(&b.me(), Parcel { receipt: Some(first.clone()), ..note("arrives") });
+    inbox.recv().await.unwrap();
+    faults.cut.store(true, SeqCst);
+    a.post(&b.me(), Parcel { receipt: Some(second.clone()), ..note("is swallowed") });
+    eventually(|| !first.is_awaited()).await;
+    faults.cut.store(false, SeqCst);
+    eventually(|| !second.is_awaited()).await;
+}
+
 /// However slowly the test runs, at most one comes in a second.
 #[tokio::test]
 async fn one_sign_of_life_serves_a_second_of_parcels_and_none_follows_the_last() {
