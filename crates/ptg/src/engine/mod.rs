@@ -427,9 +427,9 @@ impl<K: Kernel> Engine<K> {
         self.running.is_empty() && self.to_run.is_empty()
     }
 
-    /// The receive budget, less what is set aside for standing orders.
+    /// The receive budget, less what is set aside for standing orders. Those never take over half, though it may have shrunk since.
     fn room_for_pulls(&self) -> u64 {
-        self.limits.receive_bytes.saturating_sub(self.standing.room)
+        self.limits.receive_bytes - self.standing.room.min(self.limits.receive_bytes / 2)
     }
 
     fn tell(&mut self, to: Node, note: NoteOf<K::Graph>) {

@@ -60,7 +60,17 @@ struct Traffic {
 }
 
 /// Runs the graph to its right sum, within the budget. The first `lost` copies never arrive.
-fn run(order: Form<()>, [receive_bytes, order_bytes]: [u64; 2], mut lost: usize) -> Traffic {
+fn run(order: Form<()>, bytes: [u64; 2], lost: usize) -> Traffic {
+    run_after(|_| {}, order, bytes, lost)
+}
+
+/// The same, with something done to the reader once it has placed its orders.
+fn run_after(
+    change: impl Fn(&mut Engine<Stage>),
+    order: Form<()>,
+    [receive_bytes, order_bytes]: [u64; 2],
+    mut lost: usize,
+) -> Traffic {
     let limits = Limits {
         receive_bytes,
         pull_bytes: u64::MAX,
@@ -75,6 +85,9 @@ fn run(order: Form<()>, [receive_bytes, order_bytes]: [u64; 2], mut lost: usize)
     for turn in 0..200 {
         let from = 1 - turn % 2;
         let actions = Vec::from_iter(engines[from].actions());
+        if turn == 0 {
+            change(&mut engines[1]);
+        }
         traffic.parcels += usize::from(!actions.is_empty());
         for action in actions {
             let to = &mut engines[action.addressee()];
@@ -122,6 +135,21 @@ fn the_room_of_all_orders_is_spent_on_any_and_the_rest_is_pulled() {
 fn orders_take_at_most_half_of_the_budget() {
     let traffic = run(Form::Whole, [4 * TILE_BYTES, TILE_BYTES], 0);
     assert_eq!([traffic.shipped, traffic.pulled], [2, SUM - 2]);
+}
+
+/// As when other runs begin on its node.
+#[test]
+fn orders_leave_half_of_a_budget_that_has_shrunk_below_them() {
+    let shrink = |reader: &mut Engine<Stage>| reader.set_receive_bytes(20 * TILE_BYTES);
+    let traffic = run_after(shrink, Form::Whole, [AMPLE, 8 * TILE_BYTES], 0);
+    assert_eq!([traffic.shipped, traffic.pulled], [SUM, 0]);
+}
+
+#[test]
+fn a_reader_that_turns_frugal_keeps_nothing_that_is_shipped_before_it_is_needed() {
+    let traffic = run_after(|reader| reader.set_frugal(true), Form::Whole, [AMPLE, TILE_BYTES], 0);
+    assert_eq!(traffic.shipped, SUM);
+    assert!(traffic.pulled > 0);
 }
 
 #[test]
