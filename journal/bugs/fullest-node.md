@@ -23,9 +23,9 @@ It asks for 603 machines of 4 GiB, not 404.
 **What is open.**
 
 - **The full size was not run again,** so no number of machines is known to answer a hundred million sites.
-- The second row is the likeliest cause there. A cell of the top levels has up to a million sites, and the waits in those runs were for near pairs. We did not trace the rings, so that is not shown.
-  The cure would be to send each node the moments that its bands' pairs read (`multiscale/src/reach.rs`).
-- So a node at a border between replicates still holds more than the others. At a size that a test can afford, memory hardly shows it:
+- We guessed that the second row was the cause there, and **that was wrong.** When single members of that gang were run, their bands fetched at most 77,000 sites. The cause was the search for predictors along the rims of the rings,
+  which is [now confined](../decisions/confined-search.md). That took the fullest member that we ran from 5.0 to 1.95 GB. Admission has not been fitted to it.
+- The second row stands for replicates, and its cure would be to send each node the moments that its bands' pairs read (`multiscale/src/reach.rs`). So a node at a border between replicates still holds more than the others. At a size that a test can afford, memory hardly shows it:
   with 240,000 sites in three replicates on ten nodes, the fullest had 549 MiB and the median 484, against 428 and 400 without replicates.
   The count of sites does. Of 200,000 in three strips on 16 nodes, each held 49,000 to 110,000, against 23,000 to 50,000 on one strip of the same area.
   The open case is `tests/bugs/memory/large_replicates_double_the_sites_of_some_nodes.py`.

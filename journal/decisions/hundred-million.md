@@ -65,7 +65,7 @@ Whether 672 or 1,000 machines would do is unknown, and the refusal's figure is o
 - **A node holds far more sites than is counted.** Admission allows 400,000 beyond its share. The median node had two to three times that, and the fullest four to six.
 - *Wrong guess:* that a tenth more nodes, and the two settings, would relieve the fullest. More nodes filled, and the median rose. I changed the three together, so I cannot say what each did.
 
-I have not found the cause. In the order of their ids the full nodes come in runs, so it may lie in certain regions of the rings. The waits that were reported were mostly for near pairs.
+The cause was [found later](confined-search.md). At the time I had only this. In the order of their ids the full nodes come in runs, so it may lie in certain regions of the rings. The waits that were reported were mostly for near pairs.
 I would look first at whether those tasks make cells from their sites, as the search for predictors did at ten million. ce1ec9f5, which these runs lacked, mends one such case with kept predictors. I do not know whether it matters here, where none are kept.
 
 For a later try: with the range at 0.101 and the nugget at 0.0995, the exact log-likelihood of the same values is -28676004.266593844.

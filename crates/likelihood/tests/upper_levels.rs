@@ -4,14 +4,16 @@ mod common;
 
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 
-use common::{Spy, Trial, assert_well_formed, attempt, multiscale, reshaped};
+use common::{Spy, Trial, assert_well_formed, attempt, far_field, multiscale, reshaped};
 use covariance::Model;
+use covariance::simulate::Case;
 use likelihood::faults::{self, Place};
-use likelihood::graph::Class;
-use likelihood::{Attempt, Kernels, Method, Mode, Request};
+use likelihood::graph::{Class, Ending, Summary, Tile};
+use likelihood::{Attempt, Kernels, Method, Mode, Reason, Request, Retry, Verdict};
 use ptg::sim::Faults;
-use ptg::{Node, Stint};
+use ptg::{Node, Outcome, Stint};
 
 /// Counts the numbers that pass a place, but for those that a node only receives.
 #[derive(Clone, Default)]
@@ -83,6 +85,88 @@ fn near_pairs_are_in_proportion_to_the_sites_and_a_gang_shares_them() {
     assert!(many < few * 3 / 2 && shared < many * 3, "{few}, {many}, {shared}");
 }
 
+/// Counts the numbers of the pairs that some patches make for themselves, since their node was not sent them.
+#[derive(Clone)]
+struct MadeByPatches {
+    first_patch: usize,
+    is_running: Rc<Cell<bool>>,
+}
+
+impl Spy for MadeByPatches {
+    fn before(&self, _: Node, stint: &mut Stint<Kernels>) {
+        let [patch] = stint.tile.indices();
+        self.is_running.set(stint.tile.class == Class::Patch && patch >= self.first_patch);
+    }
+}
+
+impl MadeByPatches {
+    fn during<T>(&self, work: impl FnOnce() -> T) -> (T, usize) {
+        let count = Rc::new(Cell::new(0));
+        let (is_running, counted) = (self.is_running.clone(), count.clone());
+        let note = move |at, numbers: &mut [f64]| {
+            if is_running.get() && matches!(at, Place::Remembered | Place::Expanded) {
+                counted.set(counted.get() + numbers.len());
+            }
+        };
+        (faults::with(note, work), count.get())
+    }
+}
+
+/// At this size a free search goes only a little beyond what is sent. It takes millions of sites to go twenty hops.
+#[test]
+fn a_confined_search_on_a_ring_makes_fewer_upper_pairs_and_keeps_within_its_bound() {
+    let model = Model::matern(1.0, 2.0, 0.5, 0.3);
+    let place = |[x, y]: [f64; 2]| {
+        let (radius, angle) = (0.7 + (1.0 - 0.7) * y, std::f64::consts::TAU * x);
+        format!("{},{}", radius * angle.cos(), radius * angle.sin())
+    };
+    let (problem, first) = (reshaped(model, 65_536, place, "x,y"), multiscale(far_field(model), 4, 64));
+    // Each of the two finest levels has 32 patches.
+    let upper = MadeByPatches { first_patch: 64, is_running: Rc::default() };
+    let [(free, made_freely), (confined, made_confined)] = [first.clone(), first.confined()].map(|attempt| {
+        match upper.during(|| Trial::on(8).run(&problem, attempt, upper.clone()).unwrap().0) {
+            (Verdict::Answer(answer), made) => (answer, made),
+            other => panic!("{other:?}"),
+        }
+    });
+    assert!(made_confined < made_freely, "{made_confined} against {made_freely}");
+    let difference = (confined.loglik / free.loglik - 1.0).abs();
+    assert!(difference <= confined.error_bound + free.error_bound, "{difference:e}");
+}
+
+/// Keeps the graph's result.
+#[derive(Clone, Default)]
+struct Listener(Rc<Cell<Option<Arc<Ending>>>>);
+
+impl Spy for Listener {
+    fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
+        if let Outcome::Finished(Summary::Ending(ending), _) = outcome {
+            self.0.set(Some(ending.clone()));
+        }
+    }
+}
+
+#[test]
+fn a_first_miss_frees_a_confined_search_only_if_it_is_beyond_reach() {
+    let (problem, listener) = (common::problem(Case::Medium, 3_000), Listener::default());
+    let with = |budget| multiscale(Request::at(Case::Medium.model()), 3, 32).with_budget(budget).confined();
+    let miss = |doublings| {
+        let budget = 1e-4 * 2_f64.powi(doublings);
+        match Trial::on(1).run(&problem, with(budget), listener.clone()).unwrap().0 {
+            Verdict::Again(next) => Some((budget, next)),
+            _ => None,
+        }
+    };
+    let (budget, tighter) = (0..14).find_map(miss).expect("a loose budget misses");
+    assert!(matches!(tighter.retries(), [Retry { reason: Reason::Inaccurate { .. }, .. }]), "{tighter:?}");
+
+    // The same sums, as if the regressions had been told to leave a thousandth of that.
+    let verdict = common::evaluation(&problem, &with(budget / 1e3), 1).verdict(&listener.0.take().unwrap());
+    let Verdict::Again(freed) = verdict else { panic!("{verdict:?}") };
+    assert!(matches!(freed.retries(), [Retry { reason: Reason::Crowded, .. }]), "{freed:?}");
+    assert_eq!(Trial::on(2).answer(&problem, freed).report.method, Method::Multiscale);
+}
+
 /// Counts the slices of kriging weights that nodes take from each other.
 #[derive(Clone, Default)]
 struct Takers(Rc<Cell<usize>>);
@@ -107,10 +191,7 @@ fn a_gang_shares_a_layers_kriging_weights_and_gets_a_lone_nodes_bits_whatever_it
         let (trial, takers) =
             (Trial { faults: Faults::draw(seed, 5, elapsed), ..calm.clone() }, Takers::default());
         let (verdict, _) = trial.run(&problem, attempt.clone(), takers.clone()).unwrap();
-        assert!(
-            matches!(verdict, likelihood::Verdict::Answer(it) if it.checksum == alone.checksum),
-            "seed {seed}"
-        );
+        assert!(matches!(verdict, Verdict::Answer(it) if it.checksum == alone.checksum), "seed {seed}");
         assert!(takers.0.get() > 0);
     }
 }

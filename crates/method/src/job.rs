@@ -28,6 +28,8 @@ pub struct Job<'a> {
     pub deflates: bool,
     /// Whether the cluster cannot afford the method's fallback, so that it should go on at any cost in time.
     pub insists: bool,
+    /// Whether the regressions of the upper levels may take only the predictors that their node is sent.
+    pub is_confined: bool,
     /// Whether a map's regressions will read its [solutions](super::Factor::add_solutions).
     pub maps: bool,
     /// How many earlier attempts by this method missed a tolerance, or lost a pivot.
@@ -116,4 +118,6 @@ pub struct Overrides {
     pub is_unmerged: bool,
     /// Whether no tile is shielded or compressed.
     pub is_dense: bool,
+    /// Whether the search for predictors starts [confined](Job::is_confined), whatever the number of sites.
+    pub confines: bool,
 }

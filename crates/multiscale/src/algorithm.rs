@@ -94,7 +94,8 @@ impl Algorithm for ByWavelets {
 }
 
 fn shape(job: &Job) -> Shape {
-    Shape::choose(job.sites, job.nodes, job.overrides.levels, job.request.tile)
+    let shape = Shape::choose(job.sites, job.nodes, job.overrides.levels, job.request.tile);
+    Shape { is_confined: job.is_confined, ..shape }
 }
 
 /// The sites in a span of this job.

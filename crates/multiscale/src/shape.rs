@@ -58,6 +58,8 @@ pub(crate) struct Shape {
     pub(super) hosts: Hosts,
     /// Whether some patches of the finest level may go before all others. That changes no bit.
     pub(super) has_early_patches: bool,
+    /// See [`method::Job::is_confined`].
+    pub(super) is_confined: bool,
 }
 
 impl Shape {
@@ -84,6 +86,7 @@ impl Shape {
             spans,
             hosts: Hosts::default(),
             has_early_patches: false,
+            is_confined: false,
             tiling: Tiling::new(order, tile, nodes, grid(working), Arithmetic::Double),
         }
     }

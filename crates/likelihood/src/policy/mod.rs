@@ -7,6 +7,7 @@ mod anchor;
 mod attempt;
 mod batch;
 pub(crate) mod budget;
+mod confinement;
 mod differences;
 mod distance;
 mod experience;
