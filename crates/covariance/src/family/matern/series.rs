@@ -60,7 +60,8 @@ pub(super) fn expansions(curve: Curve, smoothness: f64, start: Twofold) -> Box<E
 
 /// See [`LongSeries`](crate::family::LongSeries).
 pub(super) fn long(scaled: &Scaled, start: Twofold, mantissa: f64) -> [Twofold; SERIES_TERMS] {
-    let [series]: [[_; SERIES_TERMS + 1]; 1] = precise(scaled.curve, super::order(scaled.shape), start, [mantissa]);
+    let [series]: [[_; SERIES_TERMS + 1]; 1] =
+        precise(scaled.curve, super::order(scaled.shape), start, [mantissa]);
     let mut power = Twofold::from(1.0);
     from_fn(|k| {
         let term = series[k] * power - f64::from(k == 0 && scaled.is_centred);
