@@ -349,10 +349,12 @@ pub fn rehearse(nodes: usize, threads: usize, memory: u64, demands: &[Demand]) -
 /// runs that are wider than their shares and have only just begun go back to the head of their queues.
 fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> Vec<Decision> {
     let starving = claims.iter().filter(|claim| claim.held == 0 && !claim.queue.jobs.is_empty());
-    let due: usize = starving.map(|claim| claim.share.of_fit).sum();
+    let due: usize = starving.clone().map(|claim| claim.share.of_fit).sum();
     if 4 * nodes.iter().filter(|node| node.runs.is_empty()).count() >= 3 * due {
         return Vec::new();
     }
+    let stays = starving.map(|claim| claim.queue.jobs[0].milliseconds_on(claim.share.of_fit.max(1)));
+    let longest_stay = stays.max().unwrap_or(0);
     let mut recalled = BTreeSet::new();
     for Claim { queue, share, held, .. } in claims {
         for &Running { job, run, width, age } in &queue.running {
@@ -360,9 +362,10 @@ fn recall(claims: &mut [Claim], nodes: &mut [Node], capacities: &Capacities) -> 
             if job.forced.is_none() && width > share.of_fit && width > narrower() {
                 let milliseconds = job.demand.work / narrower() as u64;
                 let is_young = milliseconds >= SHORTEST_RECALLED && age < milliseconds / RECALL_FRACTION;
-                // A first point takes twice its forecast. Until it is half done, it loses less by starting again than by sharing nodes.
+                // A first point takes twice its forecast. Until it is half done, it loses less by starting again than by sharing
+                // nodes, unless those who would share them are soon gone.
                 let is_of_burst = queue.submitted == 1 && width >= moves::WIDE;
-                if is_young || is_of_burst && age < BURST.min(job.milliseconds_on(width)) {
+                if is_young || is_of_burst && age < BURST.min(job.milliseconds_on(width)).min(longest_stay) {
                     recalled.insert(run);
                     queue.jobs.push_front(job);
                     *held -= width;

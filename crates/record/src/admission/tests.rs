@@ -197,6 +197,18 @@ fn a_burst_recalls_a_young_run_but_not_an_old_one() {
 }
 
 #[test]
+fn a_wide_first_point_starts_again_for_its_like_but_not_for_a_short_evaluation() {
+    let widths_beside = |newcomer| {
+        let (mut cluster, mut first) = (nodes(32), Queue { submitted: 1, ..sized(1, 48, 12, 49) });
+        occupy(&mut cluster, &mut first, 1, GIB);
+        first.running[0].age = 3_000;
+        widths(cluster, vec![first, Queue { owner: 2, submitted: 1, ..newcomer }])
+    };
+    assert_eq!(widths_beside(sized(2, 48, 12, 49)), [16, 16]);
+    assert_eq!(widths_beside(sized(2, 1, 1, 1)), [1]);
+}
+
+#[test]
 fn a_slow_or_distant_node_is_used_only_where_it_helps() {
     let well = Health {
         speed: 0.9,
