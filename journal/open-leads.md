@@ -23,5 +23,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A machine that restores its clock from a rolled-back disk skips to nearly the same ids at each boot | reading |
 | Under a leader of 555d46dc that has lost a dataset already, readiness leaves out the parts of unfinished uploads, and a cluster of two stays unready | reading |
 | A node that had left, and returns at a lost node's address, takes that one off the list | reading |
+| If a fit's points get cheaper while it tries half its width, the narrower gang wins. The fit then tries no wider one under that leader | [reading](runs/review-of-admission-and-resident-state.md) |
+| A record's new home waits 10 s for each page that only a distant member has, while a near one is in the run but cannot be reached | reading |
 | A new voter that cannot read a recovery's snapshot holds the cluster up, and both say only "no quorum" | [seen](runs/review-of-history-and-advice.md) |
 | A recovery by format 22 that names a voter of 2bd36ceb, against the manual, has no quorum until that voter is upgraded, and nothing names the cause. Nothing is lost | [seen in three runs of three](runs/review-of-the-simulator.md) |

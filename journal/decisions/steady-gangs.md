@@ -41,7 +41,7 @@ A first point pays one such round. On 14 local nodes at 200,000 sites, with four
 - A spare node takes a lost one's place and share at once. Any other gain `g` has its chance once in `1/g` points, as in renting skis. That needs no state.
 - Shares follow the same rule, for the overload of the worst member beyond 1.2.
 - A new leader reads the gangs off the runs in the record.
-- A wide first point is recalled for up to 4 s if others arrive. It was an eighth of its work on a node, or 0.15 s.
+- A wide first point is recalled for up to 4 s if others arrive who would share its nodes for longer than it has run. It was an eighth of its work on a node, or 0.15 s.
 
 `admission/simulation.rs` runs the real admission for 499 members. A point takes 3.4 s on 42, a first one 6 s more, and a move 3 s more. **Those are assumed, and the same for both programs,** so the table leaves out
 what the copies gain, and the repair of the runs under way. It gives the old program 32 s for the burst, where the machines took 35.
