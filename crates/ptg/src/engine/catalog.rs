@@ -38,6 +38,10 @@ impl<G: Graph> Catalog<G> {
         self.awaited.keys().copied()
     }
 
+    pub fn is_awaited(&self, tile: G::Tile) -> bool {
+        self.awaited.contains_key(&tile)
+    }
+
     /// Notes that a tile will be needed. True if that, or its being critical, is news.
     pub fn expect(&mut self, tile: G::Tile, is_critical: bool) -> bool {
         if self.finished.contains_key(&tile) {

@@ -282,7 +282,12 @@ impl<K: Kernel> Engine<K> {
         let read = (tile, Form::Whole);
         let (room, last_reader) = (self.graph.room(&read, &summary), self.graph.last_reader(tile));
         self.copies.keep(read, data, room, last_reader, self.room_for_pulls());
-        self.hear(from, Note::Finished(tile, summary));
+        if !self.keeps_spares() {
+            self.hear(from, Note::Finished(tile, summary));
+        } else if self.catalog.is_awaited(tile) {
+            // It may be a spare that its heir has yet to finish. A pull of that would hold its room, and never be answered.
+            self.tell(from, Note::Await(tile));
+        }
     }
 
     /// Who owns what, by the handovers that this engine has been told of.

@@ -1,4 +1,4 @@
-//! What an heir keeps in memory. All else is tested on the likelihood's graphs, in the simulator.
+//! What an heir keeps in memory, and what it believes. All else is tested on the likelihood's graphs, in the simulator.
 
 use std::sync::Arc;
 
@@ -40,19 +40,20 @@ impl Kernel for Local {
     }
 }
 
+const LIMITS: Limits = Limits {
+    receive_bytes: 0,
+    pull_bytes: 0,
+    order_bytes: 0,
+    open_tiles: 2,
+    stint_length: 1,
+    fan_out: 1,
+    borrowing_reach: 0,
+};
+
 /// Whether node 1, as the first of these `heirs`, holds the local tile while memory is ample, and once it is short.
 fn is_held_among(heirs: Vec<Node>) -> [bool; 2] {
-    let limits = Limits {
-        receive_bytes: 0,
-        pull_bytes: 0,
-        order_bytes: 0,
-        open_tiles: 2,
-        stint_length: 1,
-        fan_out: 1,
-        borrowing_reach: 0,
-    };
     let local = Arc::new(Local::default());
-    let mut engine = Engine::<Local>::new(local.clone(), 1, limits);
+    let mut engine = Engine::<Local>::new(local.clone(), 1, LIMITS);
     engine.hand_over(&Handover { from: 0, heirs });
     engine.hear(2, Note::Listed(1, Vec::new()));
     while let Some(stint) = engine.take_stint() {
@@ -72,4 +73,18 @@ fn an_heir_that_grows_short_of_memory_frees_what_it_kept_only_for_its_own_heirs(
 #[test]
 fn it_keeps_what_another_heir_may_read() {
     assert_eq!(is_held_among(vec![1, 2]), [true, true]);
+}
+
+/// The owner may hold that only as a spare, and could then answer no pull until its earlier tiles were finished.
+#[test]
+fn a_tile_that_may_be_a_spare_is_no_news_that_its_owner_has_finished_it() {
+    let mut reader = Engine::<Local>::new(Arc::default(), 2, LIMITS);
+    reader.hand_over(&Handover { from: 0, heirs: vec![1, 2] });
+    reader.hear(1, Note::Listed(1, Vec::new()));
+    reader.actions().for_each(drop);
+    reader.accept(1, 0, (), Arc::default());
+    assert!(reader.summary(0).is_none());
+    assert!(matches!(reader.actions().as_slice(), [Action::Tell(1, Note::Await(0))]));
+    reader.hear(1, Note::Finished(0, ()));
+    assert_eq!(reader.take_stint().map(|stint| stint.tile), Some(1));
 }
