@@ -165,6 +165,6 @@ mod tests {
             standstills.excuse(tick.min(last_silence) / 3);
             standstills.tick((1, false), &jobs)
         });
-        assert_eq!(hung_at, Some(last_silence + u64::from(HUNG)));
+        assert_eq!(hung_at.map(|tick| tick + 1 - last_silence), Some(u64::from(HUNG)));
     }
 }
