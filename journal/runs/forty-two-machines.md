@@ -6,3 +6,5 @@
 
 1. How much shorter is one analyst's wait, for each dataset?
 2. Does it pay to begin a product before the unions above it are done? In the model, whose links never stall, it does not.
+3. How long does a whole fit take?
+4. On 128 machines: what do three analysts wait when a rack with the leader is cut off, and are 84 or 128 nodes quicker than 42?
