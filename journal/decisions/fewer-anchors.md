@@ -1,6 +1,11 @@
 # Fewer anchors, and fewer probes at them
 
-> A fit returns to its former anchor; the probes are not doubled for the sake of caution.
+> A fit returns to its former anchor; the probes are not doubled for the sake of caution. Built, and taken out again.
+
+**Taken out again.** 780068fa and c37e18d8 built these. Against 2bd36ceb, fresh paths on one node [gained nothing, and four layouts needed 1.5 to 2 times the memory](../runs/paths-against-2bd36ceb.md).
+On [separate machines](../runs/forty-two-machines.md) `strong` waited 45% less, but anchors of `cities` took 1.7 times the work, and `medium` needed a second attempt.
+The three changes were tuned together on four cases, and with a tolerance of 9e-9 that did not stay. Which of them does the harm was not isolated, so the commit "Keep the former choice of anchors, weights and probes" removed all three.
+The rest of this page describes them as they were built.
 
 **Problem.** Early on a path a third of the points were anchors, at about twice the time, and three times the bytes on a gang. Most followed a turn of the simplex: one corner became an anchor, and the next was far from it but near the anchor before.
 And near a log-likelihood of zero many points took 254 probes, for a third of the tolerance.

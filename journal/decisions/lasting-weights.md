@@ -1,6 +1,11 @@
 # Kriging weights that last
 
-> A second weight for the mean lets a fit keep its basis; a tight budget takes the weights for fainter fields.
+> A second weight for the mean lets a fit keep its basis; a tight budget takes the weights for fainter fields. Built, and mostly taken out again.
+
+**Taken out again.** 20fe59a3 built the second weight and the limit for fainter fields. Against 2bd36ceb, fresh paths on one node [gained nothing, and four layouts needed 1.5 to 2 times the memory](../runs/paths-against-2bd36ceb.md).
+On [separate machines](../runs/forty-two-machines.md) `strong` waited 45% less, but anchors of `cities` took 1.7 times the work, and `medium` needed a second attempt.
+The three changes were tuned together on four cases, and with a tolerance of 9e-9 that did not stay. Which of them does the harm was not isolated, so the commit "Keep the former choice of anchors, weights and probes" removed all three.
+The cheaper basis stays. The rest of this page describes the design as it was built.
 
 **Problem.** A rough field's basis comes from [kriging weights](layers.md). Weights for another nugget leave an error in few directions, so a fit [made them again](self-checking-predictors.md#kriging-weights)
 at nearly every point, for a tenth to a quarter of its time. Near a log-likelihood of zero it did so at every point.

@@ -104,3 +104,7 @@ Twelve of the 36 answers, four for each width, were evaluated again on rotated s
 | 128 | 1.91 | 2.25 | 54 | 1.35 | 2.44 1.69 2.18 1.91 1.84 3.49 1.75 1.64 3.27 |
 
 128 nodes take 0.71 of the time of 42 at the median, and 0.80 in the mean. The aim was 0.6. The first point after a change of width took 2.9 to 5.5 s.
+
+## What was done about it
+
+The lasting weights, the former anchor and the halved probes were then [taken out](../decisions/lasting-weights.md). So these figures are not those of the program that followed, above all for `strong`.

@@ -111,3 +111,7 @@ No point failed. The stations at 100,000 sites took 14 further attempts in every
 - Thirty nodes shared the caches and the memory's bandwidth. A node alone on its machine may gain more.
 - Each layout has one drawn model at each size, and most stretches are a small part of a path.
 - An error that both programs share would not show.
+
+## What was done about it
+
+The lasting weights, the former anchor and the halved probes were then [taken out](../decisions/lasting-weights.md). So these figures are not those of the program that followed, above all for `strong`.

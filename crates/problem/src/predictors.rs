@@ -27,15 +27,6 @@ const USELESS: f64 = 0.05;
 /// But this many always are, if there are so many. What they explain shows whether more are needed.
 const FEWEST: usize = 2 * QUADS_IN_PANEL;
 
-/// With a smaller nugget, as a share of the sill, kriging weights hardly depend on it. To make them last would cost a fifth more
-/// flops, and gain little.
-const LEAST_LASTING_NUGGET: f64 = 1e-4;
-
-/// Whether a surface's kriging weights for this model, if a fit keeps them, are made to serve nearby models too.
-pub fn weights_can_last(model: &Model) -> bool {
-    model.nugget() >= LEAST_LASTING_NUGGET * model.sill()
-}
-
 /// A block's kept predictors, the most useful first, in whole panels.
 #[derive(Debug, PartialEq)]
 pub struct Ranked {
@@ -193,11 +184,6 @@ impl Source {
     /// Whether the predictors that a block searches for go to the answer.
     pub fn are_handed_on(&self) -> bool {
         !matches!(self, Self::Chosen)
-    }
-
-    /// Whether any kriging weights for this model are made [to last](weights_can_last).
-    pub fn has_lasting_weights(&self, model: &Model) -> bool {
-        self.are_handed_on() && weights_can_last(model)
     }
 
     /// A block's kept predictors, and how much loss to leave out at first. Returns `None` if the block is to choose its
