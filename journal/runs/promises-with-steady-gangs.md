@@ -55,3 +55,19 @@ By the rows of [the list](../../docs/promise-list.md), which has 188.
 | Not tried | all rows that name only tests or benchmarks, among them the clients, files and maps of large data; zones; full, hung and old disks; slow links; recovery; tight memory |
 
 Nor were these reached: over 100,000 sites, over 14 nodes, two gangs of twelve side by side, finite differences on large data, and separate machines. We did not look at whether a gang's width was corrected, or whether a record came from its readers' copies.
+
+## Repeated after the fixes
+
+The same scenes were run again on release builds, side by side, with a load average of 45 to 100. The one who ran them had written some of the changes.
+
+| Build | Seed | Held | Did not |
+|---|---|---|---|
+| 820a8a61, with the reviews' fixes | 139626, as before | wide gangs, three analysts, a rough field, a whole fit, both upgrades, and the checker with all 24 rules | the audit's *at_the_peak* |
+| 1c5fbc81, without lasting weights | 143866 | wide gangs and both upgrades; the others were not run | |
+
+So *work_goes_on* held on the seed that had broken it, with a lighter load on the machine. That fits starvation, and does not prove it.
+
+In the audit, a fit of 219 rows with next to no field converged 0.013 below the best point of the dense grid. 2bd36ceb gives the same estimate to every digit. The manual does not promise the highest peak, and the search was not changed.
+
+With 1c5fbc81, a fit of 800,000 sites on 28 local nodes converged in 53 s and three evaluations, beside other work, with its leader killed in the first. A second opinion on rotated sites was within 2.5e-11.
+Two searches for an answer over its bound, on rings of up to 40,000 sites, were stopped after five minutes without a verdict. **So no search has ended since the last change to the numerics.**
