@@ -1,4 +1,4 @@
-//! Short power series, from which each [radial expansion](super::radial) takes its order and its derivatives.
+//! Short power series, from which each radial expansion takes its order and its derivatives.
 //!
 //! Every family gives the same bits. The `n`th power of a number is rounded at most `n - 1` times.
 
