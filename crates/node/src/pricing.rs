@@ -42,7 +42,11 @@ pub fn submission(
             format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
         return Err(api::invalid(message));
     }
-    Ok((Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes }, apart))
+    let needs_format_23 = records::needs_format_23(&asked);
+    Ok((
+        Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes, needs_format_23 },
+        apart,
+    ))
 }
 
 /// This build's [`submission`] of a request whose attempt another build stored. `sites` is the dataset of its new sites.

@@ -22,6 +22,15 @@ use super::traces::Location;
 /// Up to format 13, only an answer was sealed: by a last field that begins with this.
 const SEAL: &str = r#","seal":""#;
 
+/// The options of evaluations and searches that format 22 lacks. Each is left out of its JSON while it is unused.
+const NEW_IN_FORMAT_23: &[&str] = &["scale", "slopes", "knots"];
+
+/// Whether a node of format 22 would not understand this request for an evaluation or a search.
+pub fn needs_format_23(request: &impl Serialize) -> bool {
+    let options = serde_json::to_value(request).expect("a request is plain data");
+    NEW_IN_FORMAT_23.iter().any(|&name| options.get(name).is_some())
+}
+
 /// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a
 /// request that is sent again is recognized.
 #[derive(Serialize, Deserialize)]

@@ -416,6 +416,17 @@ pub struct Demand {
     pub awaits: Option<u64>,
 }
 
+/// What the optimizer of a new fit is to do.
+#[derive(Debug, Clone, Default)]
+pub struct NewSearch {
+    /// Its options.
+    pub spec: Bytes,
+    /// About the most bytes that its result will have.
+    pub result_bytes: u64,
+    /// As [`Submission::needs_format_23`].
+    pub needs_format_23: bool,
+}
+
 /// An evaluation to be queued.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
@@ -436,6 +447,9 @@ pub struct Submission {
     /// The most bytes of the file that will hold its result, if it has one. They count against its owner's quotas until it ends.
     #[serde(default)]
     pub result_bytes: Option<u64>,
+    /// Whether the request has an option that is new in format 23. It is then refused until every member knows that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_format_23: bool,
 }
 
 /// Where the sites are that an evaluation predicts at. They cannot be deleted until it has ended.

@@ -16,7 +16,7 @@ use crate::threads::spawn_blocking;
 impl Office {
     /// Amid an upgrade this is left to a later leader, if a voter of the earlier release could not follow it.
     pub(super) async fn skip_ids(&self) -> Option<()> {
-        if self.voters_know_this_format().await? {
+        if self.voters_know_format_22().await? {
             drop(self.propose(Command::SkipIds(id_clock())).await?);
         }
         Some(())

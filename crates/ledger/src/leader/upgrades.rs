@@ -36,15 +36,15 @@ impl Office {
 
     /// Puts this format's rules in force, if they are not yet and can be.
     pub(super) async fn adopt_new_rules(&self) {
-        let are_in_force = self.voter.record.state().has_format_22();
+        let are_in_force = self.voter.record.state().has_format_23();
         if !are_in_force && self.is_upgrade_over() {
-            self.propose(Command::AdoptFormat22).await;
+            self.propose(Command::AdoptFormat23).await;
         }
     }
 
-    /// Whether the voters can read this format's commands, even if its rules are not in force yet. It is false if one says
+    /// Whether the voters can read the commands of format 22, even if its rules are not in force yet. It is false if one says
     /// that it cannot, and `None` if too few answer to make a quorum without the others.
-    pub(super) async fn voters_know_this_format(&self) -> Option<bool> {
+    pub(super) async fn voters_know_format_22(&self) -> Option<bool> {
         if self.voter.record.state().has_format_22() {
             return Some(true);
         }

@@ -308,7 +308,14 @@ impl Cluster {
             self.insist(async |ledger| ledger.record_dataset(&operator(), None, upload.clone()).await);
         let key = Some(rand::random::<u64>().to_string());
         self.insist(async |ledger| {
-            ledger.create_fit(&operator(), key.clone(), dataset.id, spec.clone().zip(Some(0))).await
+            ledger
+                .create_fit(
+                    &operator(),
+                    key.clone(),
+                    dataset.id,
+                    spec.clone().map(|spec| ledger::NewSearch { spec, ..Default::default() }),
+                )
+                .await
         })
         .id
     }

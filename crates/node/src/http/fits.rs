@@ -63,11 +63,15 @@ pub async fn open_fit(
     }
     let result_bytes =
         sizes::estimate(api::Mean::model(optimize.as_ref().and_then(|it| it.mean.as_ref())).terms());
-    let spec = match optimize {
-        Some(optimize) => Some(records::encode(&resolve_search(&app, &caller, dataset, optimize).await?)),
+    let search = match optimize {
+        Some(optimize) => {
+            let options = resolve_search(&app, &caller, dataset, optimize).await?;
+            let (spec, needs_format_23) = (records::encode(&options), records::needs_format_23(&options));
+            Some(ledger::NewSearch { spec, result_bytes, needs_format_23 })
+        }
         None => None,
     };
-    show(&app.ledger.create_fit(&caller, key, dataset, spec.zip(Some(result_bytes))).await?).map(Json)
+    show(&app.ledger.create_fit(&caller, key, dataset, search).await?).map(Json)
 }
 
 /// Whether a fit was opened with these options. Its record may have been written by an earlier release, and may have a

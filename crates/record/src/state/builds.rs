@@ -42,10 +42,21 @@ impl State {
         }
     }
 
+    /// Whether [`Command::AdoptFormat23`] has been applied.
+    pub fn has_format_23(&self) -> bool {
+        self.has_format_23
+    }
+
+    pub(super) fn adopt_format_23(&mut self) {
+        self.adopt_format_22();
+        self.has_format_23 = true;
+    }
+
     /// The latest format whose rules are in force, and the command that put them so. Only a release that can read that
     /// command knows them.
     pub fn rules_in_force(&self) -> Option<(u32, Command)> {
-        (self.has_format_22.then_some((22, Command::AdoptFormat22)))
+        (self.has_format_23.then_some((23, Command::AdoptFormat23)))
+            .or(self.has_format_22.then_some((22, Command::AdoptFormat22)))
             .or(self.has_format_20.then_some((20, Command::AdoptFormat20)))
             .or(self.has_format_19.then_some((19, Command::AdoptFormat19)))
             .or(self.keeps_every_file.then_some((18, Command::KeepEveryFile)))

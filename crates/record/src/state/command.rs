@@ -131,6 +131,8 @@ pub enum Command {
     AdoptFormat22,
     /// From each new leader: ids go on from this reading of a clock, in case the log has lost some that were given out.
     SkipIds(u64),
+    /// As [`AdoptFormat22`](Self::AdoptFormat22), which it implies, for format 23.
+    AdoptFormat23,
 }
 
 impl Command {
@@ -148,6 +150,11 @@ impl Command {
     pub fn needs_format_22(&self) -> bool {
         let (Self::Client { order, .. } | Self::Bearer { order, .. }) = self else { return false };
         matches!(order, Order::ForgetNode(_))
+    }
+
+    /// Whether it may be logged only after [`Self::AdoptFormat23`].
+    pub fn needs_format_23(&self) -> bool {
+        matches!(self, Self::Client { order, .. } | Self::Bearer { order, .. } if order.needs_format_23())
     }
 
     /// The bytes in those of its parts whose length a client decides.
@@ -209,6 +216,9 @@ pub enum Order {
         /// If it is an operator's, it does not wait while its owner has fewer than this many running, whatever the quota.
         #[serde(default)]
         operators_optimizers: u64,
+        /// As [`Submission::needs_format_23`].
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        needs_format_23: bool,
     },
     /// A step in this member's dismissal. Only the key is recorded.
     NoteDismissal(MemberId),
@@ -229,6 +239,17 @@ pub enum Order {
     ForgetNode(MemberId),
     /// Puts a [suspended](Token::suspended) token back in force. Any other stays as it is.
     ConfirmToken(u64),
+}
+
+impl Order {
+    /// Whether it has a request that a node of format 22 would not understand.
+    pub fn needs_format_23(&self) -> bool {
+        match self {
+            Self::Submit { submission, .. } => submission.needs_format_23,
+            &Self::CreateSearch { needs_format_23, .. } => needs_format_23,
+            _ => false,
+        }
+    }
 }
 
 /// Makes an order take effect once.

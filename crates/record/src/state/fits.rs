@@ -265,7 +265,7 @@ impl State {
         submission: Submission,
         (queue_limit, queue_bytes): (usize, Option<u64>),
     ) -> Result<Subject, Error> {
-        let Submission { request, attempt, demand, nodes, seq, sites, result_bytes } = submission;
+        let Submission { request, attempt, demand, nodes, seq, sites, result_bytes, .. } = submission;
         let series = self.check_fit(caller, fit)?;
         let next = series.submitted();
         match seq {

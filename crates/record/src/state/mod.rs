@@ -174,6 +174,8 @@ pub struct State {
     has_format_22: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     marks: marks::Marks,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_format_23: bool,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -266,6 +268,7 @@ impl State {
             Command::AdoptFormat19 => self.adopt_format_19(),
             Command::AdoptFormat20 => self.adopt_format_20(),
             Command::AdoptFormat22 => self.adopt_format_22(),
+            Command::AdoptFormat23 => self.adopt_format_23(),
             Command::SkipIds(clock) => self.skip_ids(clock),
             Command::NoteTimeOfDay(time) => self.clock_offset = Some(time as i64 - self.now as i64),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
@@ -318,7 +321,7 @@ impl State {
             Order::CancelUpload(id) => self.cancel_upload(caller, id),
             Order::DeleteDataset(id) => self.delete_dataset(caller, id),
             Order::CreateFit { dataset, spec } => self.create_fit(caller, dataset, spec),
-            Order::CreateSearch { dataset, spec, bytes, most_bytes, operators_optimizers } => {
+            Order::CreateSearch { dataset, spec, bytes, most_bytes, operators_optimizers, .. } => {
                 self.create_search(caller, dataset, spec, (bytes, most_bytes), operators_optimizers)
             }
             Order::LendFit { dataset, loan } => self.lend_fit(caller, dataset, loan),

@@ -716,8 +716,14 @@ fn a_low_quota_of_optimizers_holds_back_an_operators_fits_only_in_an_older_log()
         limit(&mut state, Resource::Optimizers, 1);
         for _ in 0..3 {
             let (spec, caller) = ("s".into(), Caller { owner: "ann".into(), role });
-            let order =
-                Order::CreateSearch { dataset: 1, spec, bytes: 1, most_bytes: 100, operators_optimizers };
+            let order = Order::CreateSearch {
+                dataset: 1,
+                spec,
+                bytes: 1,
+                most_bytes: 100,
+                operators_optimizers,
+                needs_format_23: false,
+            };
             let key = Key::Drawn(state.index.into());
             state.take(Command::Client { caller, key, order, lookup: Lookup::default() }).unwrap();
         }
@@ -1034,6 +1040,7 @@ fn an_awaited_result_counts_once_before_and_after_the_record_is_measured() {
     let mut state = State::sample(3);
     let bytes = (member(1).profile.memory / 16).max(2 << 20);
     let order = Order::CreateSearch {
+        needs_format_23: false,
         dataset: 1,
         spec: "s".into(),
         bytes,
@@ -1055,6 +1062,7 @@ fn an_awaited_result_counts_once_before_and_after_the_record_is_measured() {
 fn an_analysts_fits_have_a_limit_in_bytes() {
     let mut state = State::sample(3);
     let create = || Order::CreateSearch {
+        needs_format_23: false,
         dataset: 1,
         spec: "s".into(),
         bytes: 60,
