@@ -131,3 +131,24 @@ def test_a_command_that_fails_leaves_no_file(tmp_path):
     for command in ["predict", "--grid", 5, "--map"], ["validate", "--sheet"]:
         done = cholla(command[0], data, *as_flags(PARAMETERS | {"nugget": 0}), "--out", tmp_path / "out.csv", *command[1:], tmp_path / "a.png")
         assert done.returncode == 1 and list(tmp_path.iterdir()) == [data]
+
+
+def uneven(rows, slope):
+    """Independent values whose spread rises from west to east."""
+    random = np.random.default_rng(4)
+    x, y, normal = random.random(rows), random.random(rows), random.normal(size=rows)
+    return pd.DataFrame({"x": x, "y": y, "value": normal * np.exp(slope * (x - 0.5)), "side": np.where(x < 0.5, "west", "east")})
+
+
+@pytest.mark.parametrize("scheme", [[], ["--folds", 3]])
+@pytest.mark.parametrize("slope", [0, 2])
+def test_levels_are_scored_by_themselves_and_uneven_coverage_is_told(tmp_path, scheme, slope):
+    table = uneven(3000, slope)
+    model = as_flags({"variance": 0.01, "range": 0.01, "smoothness": 0.5, "nugget": table["value"].var()})
+    found = printed("validate", saved(table, tmp_path / "data.csv"), *model, *scheme, "--by", "side", "--threads", 2, "--out", tmp_path / "out.csv")
+    assert set(found["by"]) == {"east", "west"}
+    for side, rows in pd.read_csv(tmp_path / "out.csv").groupby(table["side"]):
+        expected = {"n": len(rows), "rmse": np.sqrt(np.mean((rows["value"] - rows["mean"]) ** 2)), "mean_squared_z": np.mean(rows["z"] ** 2)}
+        expected["coverage"] = np.mean(rows["z"].abs() <= stats.norm.ppf(0.975))
+        assert {name: found["by"][side][name] for name in expected} == pytest.approx(expected)
+    assert any("between regions" in warning for warning in found.get("warnings", [])) == (slope > 0)

@@ -1,5 +1,6 @@
 USUAL_FOLDS <- 10
 SCORES <- c("rmse", "mae", "crps", "interval_score", "coverage", "mean_squared_z")
+GROUP_SCORES <- c("n", "rmse", "crps", "interval_score", "coverage", "mean_squared_z")
 # What the earlier terms leave of a covariate is only rounding below the first share of its length, and sets a row apart above the second.
 ROUNDING <- 1e-12
 APART <- 1e-9
@@ -21,6 +22,7 @@ APART <- 1e-9
 #' @param progress Show a progress bar.
 #' @param screen Flag faulty sensors: rows that are this many standard errors off (4 if `TRUE`), and stretches of one site's
 #'   rows. The column `flagged` then has the length of the fault that each row is in, or 0.
+#' @param by A label for each row, as for `groups`. The result's `by` then has the scores of each level.
 #' @param prediction From [predict.cholla()], with `nsim`.
 #' @param regions A label for each of its sites, or `NA`. For a raster it may be a raster of the same cells, or a
 #'   matrix that is laid out as the map is.
@@ -37,30 +39,36 @@ APART <- 1e-9
 #'   Nor are rows that a huge known noise sets aside. If there are any, the column `set_aside` marks them.
 #'   Under a `transform` all are in the value's own units, but `z` is that of its logarithm, whose `log_mean` and `log_variance` follow.
 #'   Where sites repeat and no folds were asked for, its `by_site` is the same with each whole site left out, which shows how well the model maps.
+#'   A warning says so if coverage differs between regions by more than chance.
 #'   `cholla_regions()` returns a data frame with a row for each region.
 #' @export
 cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, level = 0.95, cluster = NULL,
-                            progress = interactive(), screen = FALSE) {
+                            progress = interactive(), screen = FALSE, by = NULL) {
   tail_quantiles(level)
   model <- fit$spatial
   fold <- deal_folds(model$sites, folds, by_value(groups, model), blocks)
+  by <- by_value(by, model)
+  if (!is.null(by) && length(by) != nrow(model$sites)) invalid("`by` must have a label for each of the ", nrow(model$sites), " rows that were fitted")
+  places <- model$sites[if (is.null(fold)) TRUE else attr(fold, "first_alike"), 1:2, drop = FALSE]
+  fold <- c(fold)
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   screening <- if (!isFALSE(screen)) list(screen = if (isTRUE(screen)) 4 else screen)
   if (!is.null(fold) && length(screening)) invalid("`screen` leaves out each row alone, and so takes no folds")
   fit$cautions <- warnings_of(fit, cluster)
-  if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level, cluster))
+  if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level, cluster, by, places))
   singly <- run_kriging(fit, model, NULL, screening, cluster, progress)
-  validation <- as_validation(fit, gaussian_part(singly), NULL, level, cluster)
+  validation <- as_validation(fit, gaussian_part(singly), NULL, level, cluster, by, places)
   validation$rows$flagged <- singly[["flagged"]]
   if (isTRUE(attr(singly, "sites_repeat"))) tryCatch({
     by_site <- run_kriging(fit, model, NULL, list(leave_sites_out = TRUE), cluster, progress)
-    validation$by_site <- as_validation(fit, gaussian_part(by_site), NULL, level, cluster)
+    validation$by_site <- as_validation(fit, gaussian_part(by_site), NULL, level, cluster, by)
   }, cholla_too_large = function(error) warning("whole sites could not be left out: ", conditionMessage(error), call. = FALSE))
   validation
 }
 
 # From the mean and the variance that were `found` for each measurement, on the scale where the model is Gaussian.
-as_validation <- function(fit, found, fold, level, cluster) {
+# With `places`, it warns if coverage depends on those.
+as_validation <- function(fit, found, fold, level, cluster, by = NULL, places = NULL) {
   model <- fit$spatial
   # A row that alone determines a coefficient cannot be predicted.
   residual <- ifelse(is.finite(found$variance), to_gaussian(fit, model$columns$value) - found$mean, NA)
@@ -70,17 +78,31 @@ as_validation <- function(fit, found, fold, level, cluster) {
   if (is_log) rows[c("mean", "variance", LOG_COLUMNS)] <- lognormal_rows(fit, found)
   if (is_log) rows$z <- replace(z, is.na(rows$mean), NA)
   rows$fold <- fold
-  doubles <- writeBin(as.double(rbind(to_gaussian(fit, model$columns$value), found$mean, found$variance, known_noise(fit))), raw(), endian = "little")
-  scored <- request(cluster, "POST", paste0("/v1/scores?level=", exact(level), if (is_log) "&transform=log"), doubles)
+  numbers <- cbind(to_gaussian(fit, model$columns$value), found$mean, found$variance, known_noise(fit))
+  ask <- function(numbers, query = NULL) {
+    doubles <- writeBin(as.double(t(numbers)), raw(), endian = "little")
+    request(cluster, "POST", paste0("/v1/scores?level=", exact(level), if (is_log) "&transform=log", query), doubles)
+  }
+  scored <- ask(numbers)
   if (!is.null(scored[["set_aside"]])) rows$set_aside <- known_noise(fit) >= scored$set_aside$least_noise
+  if (!is.null(by)) by <- addNA(factor(with_all_digits(of_integer64(by, TRUE))), ifany = TRUE)
+  sound <- cbind(numbers, if (!is.null(by)) as.integer(by), places)[if (is.null(rows[["set_aside"]])) TRUE else !rows$set_aside, , drop = FALSE]
+  examined <- ask(sound, paste0(if (!is.null(by)) "&by=true", if (!is.null(places)) "&sites=true"))
+  for (message in examined[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   # A third coordinate is usually called z too.
   axes <- colnames(model$sites)
   sites <- `colnames<-`(model$sites, ifelse(axes %in% names(rows), paste0("(", axes, ")"), axes))
   rows <- data.frame(sites, rows, check.names = FALSE)
-  scores <- vapply(scored[SCORES], function(score) if (is.null(score)) NaN else as.double(score), 0)
-  validation <- structure(list(scores = scores, rows = rows), geographic = model$geographic, class = "cholla_validation")
-  with_warnings(validation, fit$cautions)
+  validation <- structure(list(scores = named_scores(scored, SCORES), rows = rows), geographic = model$geographic, class = "cholla_validation")
+  if (!is.null(by)) {
+    each <- vapply(seq_along(levels(by)), function(nth) named_scores(examined[["by"]][[as.character(nth)]], GROUP_SCORES), double(length(GROUP_SCORES)))
+    validation$by <- data.frame(level = levels(by), t(each))
+    validation$by$n[is.na(validation$by$n)] <- 0
+  }
+  with_warnings(validation, c(fit$cautions, as.character(examined[["warnings"]])))
 }
+
+named_scores <- function(json, names) vapply(names, function(name) if (is.null(json[[name]])) NaN else as.double(json[[name]]), 0)
 
 #' @rdname cholla_validate
 #' @export
@@ -97,6 +119,7 @@ print.cholla_validation <- function(x, ...) {
     cat("Single rows left out:\n")
   }
   print(x$scores, ...)
+  if (!is.null(x[["by"]])) print(x$by, row.names = FALSE, ...)
   if (!is.null(x$rows[["flagged"]])) cat("Rows flagged:", sum(x$rows$flagged > 0), "\n")
   if (!is.null(x$rows[["set_aside"]])) cat("Rows set aside by their noise, and not scored:", sum(x$rows$set_aside), "\n")
   cat("`$rows` has the", nrow(x$rows), "predictions.\n")
@@ -104,7 +127,7 @@ print.cholla_validation <- function(x, ...) {
   invisible(x)
 }
 
-# The fold of each site, or NULL for leave-one-out.
+# The fold of each site, or NULL for leave-one-out. Its attribute has, for each site, the first of its group or block.
 deal_folds <- function(sites, folds, groups, blocks) {
   if (!is.null(blocks)) {
     if (!is.null(groups) || !isTRUE(blocks > 0)) invalid("`blocks` must be a positive length, and excludes `groups`")
@@ -118,7 +141,7 @@ deal_folds <- function(sites, folds, groups, blocks) {
   units <- match(groups, unique(groups))
   count <- min(if (is.null(folds)) USUAL_FOLDS else folds, max(units))
   if (count < 2) invalid("all rows would be held out together; use more folds, or smaller blocks")
-  sample.int(max(units))[units] %% count + 1
+  structure(sample.int(max(units))[units] %% count + 1, first_alike = match(units, units))
 }
 
 hold_out <- function(fit, fold, cluster, progress) {

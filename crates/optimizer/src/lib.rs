@@ -20,6 +20,7 @@
 //! | `ending`      | what follows the climb: those three, and the result                        |
 //! | `smooth_terms` | the note on coefficients whose standard errors may be too small           |
 //! | `scores`      | how well a fitted model predicts, for a validation                         |
+//! | `coverage`    | whether a validation's intervals cover alike all over the map              |
 //!
 //! A [`Search`] does no I/O, and what it asks for depends only on its [`Start`] and on what it has been told, on
 //! any CPU. So a node that takes over a fit tells a fresh one the saved evaluations, and finds it where the last was.
@@ -28,6 +29,7 @@ pub mod chi_squared;
 mod closer;
 mod components;
 mod correction;
+pub mod coverage;
 mod ending;
 mod hypothesis;
 mod intervals;

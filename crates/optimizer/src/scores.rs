@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::f64::consts::{PI, SQRT_2, TAU};
 
-use api::{Prediction, RowsAside, Scores};
+use api::{Error, GroupScores, Prediction, RowsAside, Scores};
 use covariance::{Marginal, Model, SHOW_SPREAD};
 
 use crate::chi_squared;
@@ -19,6 +19,9 @@ const WIDER_GAP: f64 = 1e6;
 const REALLY_NOISY: f64 = 0.1;
 /// They are more likely a cheap kind of sensor than set aside, so the gap must be this wide.
 const GAP_IF_REALLY_NOISY: f64 = 1e4;
+
+/// The most groups that get scores of their own.
+pub const MOST_GROUPS: usize = 10_000;
 
 /// A measurement, and its prediction from other data.
 #[derive(Clone, Copy)]
@@ -73,6 +76,7 @@ pub struct Tally {
     half: f64,
     /// By the binary exponent of the rows' known noise, since only all the rows tell which are set aside.
     bins: BTreeMap<u64, Sums>,
+    groups: BTreeMap<String, Sums>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -118,6 +122,19 @@ impl Sums {
         (self.rows >= SHOW_SPREAD && self.squares > 0.0).then_some(variance)
     }
 
+    fn scores_of_group(&self) -> GroupScores {
+        let [squared_error, _, crps, interval_score, coverage, _, mean_squared_z] =
+            self.scores.map(|sum| sum / self.predicted as f64);
+        GroupScores {
+            n: self.predicted,
+            rmse: squared_error.sqrt(),
+            crps,
+            interval_score,
+            coverage,
+            mean_squared_z,
+        }
+    }
+
     fn are_really_noisy(&self) -> bool {
         let [.., squared_z] = self.scores;
         squared_z > REALLY_NOISY * self.predicted as f64
@@ -127,28 +144,63 @@ impl Sums {
 impl Tally {
     /// For intervals that have this probability.
     pub fn new(level: f64) -> Self {
-        Self { level, half: chi_squared::quantile(level).sqrt(), bins: BTreeMap::new() }
+        Self {
+            level,
+            half: chi_squared::quantile(level).sqrt(),
+            bins: BTreeMap::new(),
+            groups: BTreeMap::new(),
+        }
     }
 
     /// Adds a row that has this known `noise`.
     pub fn add(&mut self, held: Held, noise: f64) {
+        let sums = self.sums_of(held, noise);
+        let bin = self.bins.entry(noise.abs().to_bits() >> (f64::MANTISSA_DIGITS - 1)).or_default();
+        *bin = bin.joined(sums);
+    }
+
+    /// Counts a row that is not set aside in the group with this `label` too.
+    pub fn add_to_group(&mut self, held: Held, label: &str) -> Result<(), Error> {
+        let sums = self.sums_of(held, 0.0);
+        if let Some(group) = self.groups.get_mut(label) {
+            *group = group.joined(sums);
+        } else if self.groups.len() < MOST_GROUPS {
+            self.groups.insert(label.into(), sums);
+        } else {
+            return Err(Self::too_many_groups());
+        }
+        Ok(())
+    }
+
+    /// The refusal of more than [`MOST_GROUPS`].
+    pub fn too_many_groups() -> Error {
+        api::invalid(format!(
+            "`by` may have up to {MOST_GROUPS} levels; cut a measured column into bands first"
+        ))
+    }
+
+    /// Whether a row's interval has its value. Nothing if it has no prediction.
+    pub fn covers(&self, held: Held) -> Option<bool> {
+        held.is_predicted().then(|| held.z().abs() <= self.half)
+    }
+
+    fn sums_of(&self, held: Held, noise: f64) -> Sums {
         let Held { value, predicted } = held;
         let (noise, z) = (noise.abs(), held.z());
         let gaussian = predicted.shift.map_or(value, |shift| libm::log(value + shift));
         let mut sums =
             Sums { rows: 1, least_noise: noise, most_noise: noise, mean: gaussian, ..Sums::default() };
-        if held.is_predicted() {
+        if let Some(is_covered) = self.covers(held) {
             let error = value - predicted.mean();
             let [lower, upper] = [-self.half, self.half].map(|z| predicted.quantile(z));
             let interval =
                 upper - lower + 2.0 / (1.0 - self.level) * (lower - value).max(value - upper).max(0.0);
-            let is_covered = f64::from(z.abs() <= self.half);
             sums.predicted = 1;
             sums.log_variances = libm::log((predicted.spread - noise).max(f64::MIN_POSITIVE));
-            sums.scores = [error * error, error.abs(), held.crps(), interval, is_covered, error, z * z];
+            sums.scores =
+                [error * error, error.abs(), held.crps(), interval, is_covered.into(), error, z * z];
         }
-        let bin = self.bins.entry(noise.to_bits() >> (f64::MANTISSA_DIGITS - 1)).or_default();
-        *bin = bin.joined(sums);
+        sums
     }
 
     /// Of the rows so far, but for those that are set aside: all from the first noise that is far above the rows below it.
@@ -172,7 +224,20 @@ impl Tally {
         let [squared_error, mae, crps, interval_score, coverage, bias, mean_squared_z] =
             sound.scores.map(|sum| sum / sound.predicted as f64);
         let (sites, rmse, level) = (sound.predicted, squared_error.sqrt(), self.level);
-        Scores { sites, rmse, mae, crps, interval_score, coverage, level, bias, mean_squared_z, set_aside }
+        let by = self.groups.iter().map(|(label, sums)| (label.clone(), sums.scores_of_group())).collect();
+        Scores {
+            sites,
+            rmse,
+            mae,
+            crps,
+            interval_score,
+            coverage,
+            level,
+            bias,
+            mean_squared_z,
+            set_aside,
+            by,
+        }
     }
 }
 

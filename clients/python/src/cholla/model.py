@@ -647,6 +647,7 @@ class Model:
         blocks: float | None = None,
         seed: int = 1,
         screen: bool | float = False,
+        by: str | ArrayLike | None = None,
         progress: bool | None = None,
     ) -> Validation:
         """Predicts each measurement from other data. By default each is left out alone, in one evaluation for all.
@@ -659,22 +660,26 @@ class Model:
             blocks: The side of the cubes that stay in one fold, in the units of the coordinates.
             screen: Flag faulty sensors: rows that are this many standard errors off (4 if `True`), and stretches of one
                 site's rows. It excludes folds, and takes an evaluation for each of a few rounds.
+            by: A column of the data, or a label for each row. The result's `by` has the scores of each level.
         """
         sites, (request, cautions) = self._data.sites, self._request_for_map(parameters, "mixed")
         if screen:
             request |= {"screen": 4 if screen is True else screen}
         labels = None if groups is None else self._labels(groups)
-        dealt = deal(sites, folds, labels, blocks, seed)
+        dealt, first_alike = deal(sites, folds, labels, blocks, seed)
+        scored_by, places = None if by is None else self._labels(by), sites.iloc[first_alike, :2].to_numpy(float)
+        if scored_by is not None and len(scored_by) != len(sites):
+            raise errors.InvalidInput(f"`by` must have a label for each of the {len(sites)} rows")
         rows, by_site = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
 
-        def located(rows: pd.DataFrame) -> Validation:
+        def located(rows: pd.DataFrame, places: NDArray[np.float64] | None) -> Validation:
             found = Validation(pd.concat([sites, rows.set_axis(sites.index)], axis=1), self.geographic, None, cautions, self.cluster)
             # It keeps the usual scores, and so can show them once the cluster has gone.
             found.scores()
-            return found
+            return found._examined(scored_by, places)
 
-        return replace(located(rows), by_site=None if by_site is None else located(by_site))
+        return replace(located(rows, places), by_site=None if by_site is None else located(by_site, None))
 
     def _labels(self, groups: str | ArrayLike) -> "pd.Series[Any]":
         """One for each row that was kept."""

@@ -1,7 +1,8 @@
 """How well a model predicts measurements that it has not seen."""
 
 import hashlib
-from dataclasses import dataclass, field
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
 
 USUAL_FOLDS = 10
 SCORES = ("rmse", "mae", "crps", "interval_score", "coverage", "mean_squared_z")
+GROUP_SCORES = ["n", "rmse", "crps", "interval_score", "coverage", "mean_squared_z"]
 # What the earlier terms leave of a covariate is only rounding below the first share of its length, and sets a row apart
 # above the second.
 ROUNDING, APART = 1e-12, 1e-9
@@ -39,7 +41,8 @@ class Validation:
             If a huge known noise sets some rows aside, `set_aside` marks them, and they are not scored.
         by_site: Where sites repeat and no folds were asked for, the same with each whole site left out. That shows how
             well the model maps, whereas a row that is left out alone is mostly predicted by its own site.
-        warnings: What to know before trusting it, such as that its fit has not converged.
+        warnings: What to know before trusting it, such as that coverage differs between regions by more than chance.
+        by: If `validate` was given `by`, the scores of each of its levels, for intervals of 95%.
     """
 
     rows: pd.DataFrame = field(repr=False)
@@ -49,10 +52,12 @@ class Validation:
     _cluster: Cluster | None = field(default=None, repr=False)
     # The cluster's scores, by their level and the hash of their rows.
     _answers: dict[tuple[float, bytes], Any] = field(default_factory=dict, repr=False)
+    by: pd.DataFrame | None = field(default=None, repr=False)
 
     def __repr__(self) -> str:
         aside = self.rows["set_aside"].sum() if "set_aside" in self.rows else 0
         note = f"\nRows set aside by their noise, and not scored: {aside:,}" if aside else ""
+        note += "" if self.by is None else f"\n\n{self.by.to_string()}"
         if self.by_site is None:
             return self.scores().to_string() + note
         both = {"whole sites left out": self.by_site.scores(), "single rows left out": self.scores()}
@@ -62,17 +67,38 @@ class Validation:
         """RMSE, MAE and CRPS, and the interval score and coverage of the central intervals at `level`. The cluster works them out."""
         if not 0 < level < 1:
             raise InvalidInput("`level` must lie between 0 and 1")
+        answer = self._ask(level)
+        return pd.Series({name: answer[name] for name in SCORES}, dtype=float)
+
+    def _examined(self, labels: "pd.Series[Any] | None", places: NDArray[np.float64] | None) -> "Validation":
+        """With the scores of the rows that have each of the `labels`, and a warning if coverage depends on their `places`."""
+        further, query = list[Any](), ""
+        if labels is not None:
+            numbers, levels = pd.factorize(labels, sort=True, use_na_sentinel=False)
+            further, query = [numbers], "&by=true"
+        if places is not None:
+            further, query = [*further, *places.T], f"{query}&sites=true"
+        answer = self._ask(0.95, query, [column[self._is_scored] for column in further])
+        for warning in (uneven := tuple(answer.get("warnings", ()))):
+            warn(warning, PredictionWarning)
+        by = None
+        if labels is not None:
+            groups = [answer.get("by", {}).get(str(number), {"n": 0}) for number in range(len(levels))]
+            by = pd.DataFrame(groups, pd.Index(levels, name=labels.name), GROUP_SCORES).astype(dict.fromkeys(GROUP_SCORES[1:], float))
+        return replace(self, by=by, warnings=self.warnings + uneven)
+
+    def _ask(self, level: float, query: str = "", further: Sequence[ArrayLike] = ()) -> Any:
         rows = self._scored
         if is_log := "log_variance" in rows:
             mean, variance = rows["log_mean"], rows["log_variance"]
             value = mean + rows["z"] * np.sqrt(variance)
         else:
             value, mean, variance = rows["value"], rows["mean"], rows["variance"]
-        body = _as_doubles(value, mean, variance, 0)
+        body = _as_doubles(value, mean, variance, 0, *further)
         if (key := (level, hashlib.sha256(body).digest())) not in self._answers:
             cluster = self._cluster if self._cluster and not self._cluster.stopped else default_cluster()
-            self._answers[key] = cluster.request("POST", f"/v1/scores?level={float(level)}" + "&transform=log" * is_log, body)
-        return pd.Series({name: self._answers[key][name] for name in SCORES}, dtype=float)
+            self._answers[key] = cluster.request("POST", f"/v1/scores?level={float(level)}" + "&transform=log" * is_log + query, body)
+        return self._answers[key]
 
     def __getstate__(self) -> dict[str, Any]:
         """A pickle holds no token."""
@@ -93,9 +119,12 @@ class Validation:
         return plots.surface(self.rows.iloc[:, :2], self.rows["z"].to_numpy(), "z", self.geographic, ax, style)
 
     @property
+    def _is_scored(self) -> NDArray[np.bool_]:
+        return np.asarray(self.rows["z"].notna() & ~self.rows.get("set_aside", np.False_), bool)
+
+    @property
     def _scored(self) -> pd.DataFrame:
-        rows = self.rows.dropna(subset="z")
-        return rows[~rows["set_aside"]] if "set_aside" in rows else rows
+        return self.rows[self._is_scored]
 
 
 def _as_doubles(*columns: ArrayLike) -> bytes:
@@ -104,8 +133,8 @@ def _as_doubles(*columns: ArrayLike) -> bytes:
 
 def deal(
     sites: pd.DataFrame, folds: int | None, groups: "pd.Series[Any] | None", blocks: float | None, seed: int
-) -> NDArray[np.intp] | None:
-    """The fold of each site, from 0. Nothing for leave-one-out."""
+) -> tuple[NDArray[np.intp] | None, NDArray[np.intp]]:
+    """The fold of each site, from 0, or nothing for leave-one-out. And for each, the first site of its group or block."""
     if blocks is not None:
         if groups is not None or not blocks > 0:
             raise InvalidInput("`blocks` must be a positive length, and excludes `groups`")
@@ -118,11 +147,12 @@ def deal(
     elif folds is not None:
         units = np.arange(len(sites))
     else:
-        return None
+        return None, np.arange(len(sites))
     count = min(USUAL_FOLDS if folds is None else folds, units.max() + 1)
     if count < 2:
         raise InvalidInput("all rows would be held out together; use more folds, or smaller blocks")
-    return np.asarray(np.random.default_rng(seed).permutation(units.max() + 1)[units] % count)
+    firsts = np.unique(units, return_index=True)[1]
+    return np.asarray(np.random.default_rng(seed).permutation(units.max() + 1)[units] % count), firsts[units]
 
 
 def hold_out(

@@ -95,3 +95,10 @@ test_that("a screening flags a wild row, and not its neighbours", {
   expect_equal(which(cholla_validate(spoilt, screen = TRUE)$rows$flagged > 0), 7)
   expect_error(cholla_validate(spoilt, 3, screen = TRUE), "no folds")
 })
+
+test_that("each level is scored by itself", {
+  found <- cholla_validate(fit, by = survey$soil)
+  expected <- tapply(found$rows$z^2, survey$soil, mean)
+  expect_equal(found$by$mean_squared_z, as.vector(expected), tolerance = 1e-9)
+  expect_equal(found$by$n, as.vector(table(survey$soil)))
+})

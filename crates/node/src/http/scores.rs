@@ -1,9 +1,10 @@
 //! `/v1/scores`: a node scores a validation's rows as they arrive, and keeps nothing of them.
 
-use api::{Scores, Transform, invalid};
+use api::{Error, Scored, Transform, invalid};
 use axum::Json;
 use axum::body::Body;
 use covariance::Marginal;
+use optimizer::coverage::Coverage;
 use optimizer::scores::{Held, Tally};
 use serde::Deserialize;
 
@@ -15,49 +16,81 @@ use super::extract::{Bearer, Query};
 use crate::blocking;
 use crate::datasets::LARGEST_FILE;
 
-const ROW_BYTES: usize = 4 * size_of::<f64>();
+/// Holds the counts of coverage by place, and the sums of the most groups.
+const COUNTS_BYTES: u64 = 8 << 20;
 
-#[derive(Deserialize, utoipa::IntoParams)]
+#[derive(Clone, Copy, Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Asked {
     /// The probability of the intervals that are scored; 0.95 unless given.
     level: Option<f64>,
     /// Says that the rows are of `log(value + shift)`. The scores are still in the value's own units.
     transform: Option<Transform>,
+    /// Says that each row has a further double, the number of its group, and asks for each group's scores. Leave out the rows
+    /// that are set aside.
+    #[serde(default)]
+    by: bool,
+    /// Says that each row ends with two more doubles, the first coordinates of its site, and asks whether coverage differs
+    /// between regions. Leave out the rows that are set aside, and give those that were held out together one site.
+    #[serde(default)]
+    sites: bool,
+}
+
+impl Asked {
+    /// How many doubles a row has.
+    fn width(self) -> usize {
+        4 + usize::from(self.by) + 2 * usize::from(self.sites)
+    }
+
+    fn add(self, row: &[u8], (tally, coverage): &mut (Tally, Coverage)) -> Result<(), Error> {
+        let number = |nth: usize| f64::from_le_bytes(row.as_chunks().0[nth]);
+        let [value, location, spread, noise] = std::array::from_fn(number);
+        // No score depends on the shift, since it moves a value and its prediction alike.
+        let shift = self.transform.map(|Transform::Log| 0.0);
+        let value = if shift.is_some() { value.exp() } else { value };
+        let held = Held { value, predicted: Marginal { location, spread, shift } };
+        tally.add(held, noise);
+        if self.by {
+            let group = Some(number(4)).filter(|&it| f64::from(it as u32) == it);
+            let group = group.ok_or_else(|| invalid("the number of a group must be a whole one, from 0"))?;
+            tally.add_to_group(held, &(group as u32).to_string())?;
+        }
+        if let Some(is_covered) = tally.covers(held).filter(|_| self.sites) {
+            let place = [2, 1].map(|back| number(self.width() - back));
+            if !place.iter().all(|it| it.abs() <= 1e100) {
+                return Err(invalid("the coordinates of a site must be numbers of at most 1e100"));
+            }
+            coverage.add(place, is_covered);
+        }
+        Ok(())
+    }
 }
 
 /// Score predictions of measurements. Each row of the body is four little-endian doubles: the value, its predicted mean, the
 /// variance of that measurement, and its known noise. A row without a finite prediction is not scored.
 #[utoipa::path(post, path = "/v1/scores", tag = "fits", params(Asked),
     request_body(content = String, content_type = "application/octet-stream"),
-    responses((status = OK, body = Scores)))]
-pub async fn score(app: App, _: Bearer, Query(asked): Query<Asked>, body: Body) -> Reply<Scores> {
+    responses((status = OK, body = Scored)))]
+pub async fn score(app: App, _: Bearer, Query(asked): Query<Asked>, body: Body) -> Reply<Scored> {
     let level = asked.level.unwrap_or(optimizer::DEFAULT_LEVEL);
     if !(0.0 < level && level < 1.0) {
         return Err(invalid("`level` must lie between 0 and 1"));
     }
-    // No score depends on the shift, since it moves a value and its prediction alike.
-    let shift = asked.transform.map(|Transform::Log| 0.0);
     let mut body = Arriving::new(body, LARGEST_FILE)?;
-    app.holding.reserve(UPLOAD_BYTES).await?;
-    let (mut tally, mut bytes) = (Tally::new(level), Vec::new());
+    app.holding.reserve(UPLOAD_BYTES + if asked.by || asked.sites { COUNTS_BYTES } else { 0 }).await?;
+    let (mut sums, mut bytes) = ((Tally::new(level), Coverage::default()), Vec::new());
     while let Some(part) = body.next_part(&app.holding).await? {
         bytes.extend(part);
-        (tally, bytes) = blocking(move || {
-            let (rows, rest) = bytes.as_chunks::<ROW_BYTES>();
-            for row in rows {
-                let [value, location, spread, noise] =
-                    std::array::from_fn(|nth| f64::from_le_bytes(row.as_chunks().0[nth]));
-                let value = if shift.is_some() { value.exp() } else { value };
-                tally.add(Held { value, predicted: Marginal { location, spread, shift } }, noise);
-            }
-            (tally, rest.to_vec())
+        (sums, bytes) = blocking(move || {
+            let mut rows = bytes.chunks_exact(asked.width() * size_of::<f64>());
+            rows.try_for_each(|row| asked.add(row, &mut sums)).map(|()| (sums, rows.remainder().to_vec()))
         })
-        .await;
+        .await?;
     }
-    if bytes.is_empty() {
-        Ok(Json(tally.scores()))
-    } else {
-        Err(invalid("the body must end with a whole row of 4 doubles"))
+    if !bytes.is_empty() {
+        return Err(invalid(format!("the body must end with a whole row of {} doubles", asked.width())));
     }
+    let (tally, coverage) = sums;
+    let scored = move || Scored { scores: tally.scores(), warnings: Vec::from_iter(coverage.warning(level)) };
+    Ok(Json(blocking(scored).await))
 }

@@ -44,6 +44,8 @@ pub struct Folds {
     pub count: usize,
     /// The fold of each row, from 0.
     pub of_row: Vec<usize>,
+    /// For each row, the first that is in its group or block. In random folds that is the row itself.
+    pub first_alike: Vec<usize>,
 }
 
 impl Options {
@@ -67,7 +69,14 @@ impl Options {
         }
         order.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed));
         let count = self.folds.map_or(USUAL_FOLDS, usize::from).min(order.len());
-        Ok(Some(Folds { scheme, count, of_row: units.iter().map(|&unit| order[unit] % count).collect() }))
+        let mut firsts = vec![0; order.len()];
+        units.iter().enumerate().rev().for_each(|(row, &unit)| firsts[unit] = row);
+        Ok(Some(Folds {
+            scheme,
+            count,
+            of_row: units.iter().map(|&unit| order[unit] % count).collect(),
+            first_alike: units.iter().map(|&unit| firsts[unit]).collect(),
+        }))
     }
 }
 

@@ -12,7 +12,8 @@ use api::{Error, Estimates, Parameters, Scores};
 use covariance::{Marginal, Model};
 use geometry::Columns;
 use itertools::Itertools;
-use optimizer::scores::{Held, Tally};
+use optimizer::coverage::Coverage;
+use optimizer::scores::{Held, MOST_GROUPS, Tally};
 use serde::Serialize;
 
 use self::folds::Folds;
@@ -27,6 +28,8 @@ use super::{invalid, normal};
 
 /// How many of the rows that disagree most are listed.
 const OUTLIERS: usize = 10;
+/// The group of the rows that have no label.
+const UNLABELLED: &str = "(missing)";
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -41,6 +44,10 @@ pub struct Options {
     /// The probability of the intervals that are scored
     #[arg(long, default_value_t = 0.95, value_parser = normal::level)]
     level: f64,
+
+    /// Also score the rows of each level of this column by themselves
+    #[arg(long, value_name = "COLUMN")]
+    by: Option<String>,
 
     /// Flag faulty sensors: rows that are Z standard errors off, and stretches of one site's rows [default: 4]
     #[arg(long, value_name = "Z", num_args = 0..=1, require_equals = true, default_missing_value = "4")]
@@ -124,6 +131,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     let Given { data, model, mean, warnings } = options.given.load()?;
     let (folds, table) = (options.folds.deal(&data)?, data.table()?);
+    let groups = options.by.as_ref().map(|column| groups(&data, column)).transpose()?;
 
     let mut interrupts = Interrupts::catch()?;
     let mut session = interrupts.guard(Session::open(&options.cluster, &data, Keeping::Nothing)).await?;
@@ -146,7 +154,12 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     outcome.warnings.extend(warnings);
 
     let coordinates = Vec::from_iter(data.dataset.axes().iter().map(|axis| &*table.0[axis]));
-    let summary = summarize(&outcome, (&data, &coordinates, &model), folds.as_ref(), options.level)?;
+    let summary = summarize(
+        &outcome,
+        (&data, &coordinates, &model),
+        (folds.as_ref(), groups.as_deref()),
+        options.level,
+    )?;
     let mut written = Ok(());
     if let Some(out) = out {
         written = out.write(|file| {
@@ -163,6 +176,15 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     output.result_after(written, &summary, readable)?;
     Ok(())
+}
+
+/// Each row's label in this column.
+fn groups(data: &Data, column: &str) -> Result<Vec<String>, Error> {
+    let labels = data.rows.labels(column, table::Use::Factor)?;
+    if labels.iter().unique().nth(MOST_GROUPS).is_some() {
+        return Err(Tally::too_many_groups());
+    }
+    Ok(labels.into_iter().map(|label| label.unwrap_or_else(|| UNLABELLED.into())).collect())
 }
 
 async fn leave_one_out(
@@ -276,7 +298,7 @@ fn summarize(
         ..
     }: &Outcome,
     (data, coordinates, model): (&Data, &[&[f64]], &Model),
-    folds: Option<&Folds>,
+    (folds, groups): (Option<&Folds>, Option<&[String]>),
     level: f64,
 ) -> Result<Summary, Error> {
     // The units of two pollutants differ, so only the first is scored. Its rows come first.
@@ -288,9 +310,19 @@ fn summarize(
     let score = |rows: &[Held]| {
         let mut tally = Tally::new(level);
         rows.iter().enumerate().for_each(|(row, &held)| tally.add(held, known_noise(data, row)));
-        tally.scores()
+        let all = tally.scores();
+        let mut coverage = Coverage::default();
+        for (row, &held) in rows.iter().enumerate().filter(|it| is_set_aside(data, &all, it.0) != Some(true))
+        {
+            groups.map_or(Ok(()), |labels| tally.add_to_group(held, &labels[row]))?;
+            let first = folds.map_or(row, |folds| folds.first_alike[row]);
+            tally.covers(held).inspect(|&it| coverage.add([0, 1].map(|axis| coordinates[axis][first]), it));
+        }
+        Ok::<_, Error>((tally.scores(), coverage))
     };
-    let scores = score(rows);
+    let (scores, coverage) = score(rows)?;
+    let uneven = coverage.warning(level);
+    uneven.iter().for_each(|warning| output::note(format_args!("warning: {warning}")));
     if scores.sites == 0 {
         return Err(invalid("no row can be predicted from the others; use more rows, or fewer covariates"));
     }
@@ -309,14 +341,14 @@ fn summarize(
         covariance: api::covariance_of(model),
         transform: api::Transform::of(model),
         parameters: model.into(),
-        by_site: by_site.map(score).filter(|scores| scores.sites > 0),
+        by_site: by_site.map(score).transpose()?.map(|it| it.0).filter(|scores| scores.sites > 0),
         scheme: folds.map_or("leave_one_out", |folds| folds.scheme),
         folds: folds.map(|folds| folds.count),
         unscored: rows.len() - scores.sites - scores.set_aside.map_or(0, |it| it.rows),
         scores: scores.clone(),
         mean_error_bound,
         variance_error_bound,
-        warnings: warnings.clone(),
+        warnings: warnings.iter().cloned().chain(uneven).collect(),
         flagged: flagged.as_ref().map(|all| {
             all.iter().positions(|&it| it > 0.0).map(|row| data.rows.number(row)).sorted().dedup().collect()
         }),
@@ -347,7 +379,24 @@ fn paragraph(mut title: String, scores: &Scores, all: usize) -> String {
         ],
         ["mean squared z".into(), format!("{:.3} (1 if the variances are right)", scores.mean_squared_z)],
     ]);
-    format!("{title}\n{table}\n\n")
+    format!("{title}\n{table}\n\n{}", by_group(scores))
+}
+
+/// A table of the scores of each group, if there are any.
+fn by_group(scores: &Scores) -> String {
+    let row = |(label, it): (&String, &api::GroupScores)| {
+        let [rmse, crps, interval] = [it.rmse, it.crps, it.interval_score].map(figure);
+        let [coverage, squared_z] =
+            [format!("{:.1}%", 100.0 * it.coverage), format!("{:.3}", it.mean_squared_z)];
+        [label.clone(), it.n.to_string(), rmse, crps, interval, coverage, squared_z]
+    };
+    let groups = scores.by.iter().sorted_by(|a, b| geometry::compare_kinds(a.0, b.0));
+    let titles = ["level", "rows", "RMSE", "CRPS", "interval score", "coverage", "mean squared z"];
+    if scores.by.is_empty() {
+        String::new()
+    } else {
+        format!("{}\n\n", output::titled(titles, groups.map(row)))
+    }
 }
 
 fn readable(Summary { scores, by_site, folds, unscored, flagged, outliers, .. }: &Summary) -> String {

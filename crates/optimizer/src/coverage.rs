@@ -1,0 +1,175 @@
+//! Whether a validation's intervals cover better in some regions than in others. See `journal/decisions/scale.md`.
+//!
+//! The map is cut into *regions* of equally many rows, and each region into *parts*. Errors at nearby rows are correlated, so
+//! chance is not that of independent trials. It is measured by how much the parts of one region differ.
+
+use std::collections::BTreeMap;
+
+use geometry::Bounds;
+
+/// Rows are counted in at most this many cells, which grow as they must.
+const MOST_CELLS: usize = 1 << 14;
+/// The first cells are this share of the map's width.
+const FINEST: f64 = 1.0 / (1 << 30) as f64;
+/// The map is halved so often to give regions: for broad differences, and for ever more local ones.
+const CUTS: [u32; 3] = [2, 4, 6];
+/// A region is halved so often to give its parts, each of which must have so many rows on average.
+const PARTS: (u32, f64) = (3, 20.0);
+/// A normal variable exceeds this with a chance of 1e-4.
+const BEYOND_CHANCE: f64 = 3.72;
+/// A difference matters if it is this share of the rows that the intervals should miss: three points at 95%.
+const MATTERS: f64 = 0.6;
+
+/// Some rows, which have much the same place.
+#[derive(Clone, Copy)]
+struct Cell {
+    /// That of the first.
+    place: [f64; 2],
+    rows: f64,
+    covered: f64,
+}
+
+/// Counts by place how many rows their intervals cover. Its memory does not grow with the rows.
+#[derive(Default)]
+pub struct Coverage {
+    /// Of the cells. It is zero while each place has its own.
+    side: f64,
+    cells: BTreeMap<[u64; 2], Cell>,
+}
+
+impl Coverage {
+    /// Rows that were held out together must be given one `place`, since their errors are alike.
+    pub fn add(&mut self, place: [f64; 2], is_covered: bool) {
+        self.count(Cell { place, rows: 1.0, covered: f64::from(is_covered) });
+        while self.cells.len() > MOST_CELLS {
+            let finest = FINEST * bounds(self.cells.values()).sides().into_iter().fold(0.0, f64::max);
+            self.side = (2.0 * self.side).max(finest).max(f64::MIN_POSITIVE);
+            std::mem::take(&mut self.cells).into_values().for_each(|cell| self.count(cell));
+        }
+    }
+
+    fn count(&mut self, cell: Cell) {
+        let key = cell.place.map(|x| if self.side > 0.0 { (x / self.side).floor() } else { x } + 0.0);
+        let own = self.cells.entry(key.map(f64::to_bits)).or_insert(Cell { rows: 0.0, covered: 0.0, ..cell });
+        (own.rows, own.covered) = (own.rows + cell.rows, own.covered + cell.covered);
+    }
+
+    /// What to tell the user, if regions differ by more than chance, and by enough to matter to intervals of this `level`.
+    pub fn warning(&self, level: f64) -> Option<String> {
+        let cells = Vec::from_iter(self.cells.values().copied());
+        let at_size = |cuts: u32| {
+            let mut cells = cells.clone();
+            let mut regions = halved(&mut cells, cuts);
+            let surprise = surprise(&mut regions)?;
+            regions.sort_by(|a, b| share(a).total_cmp(&share(b)));
+            let (worst, best) = (regions.first()?, regions.last()?);
+            (surprise > BEYOND_CHANCE && share(best) - share(worst) > MATTERS * (1.0 - level))
+                .then(|| (surprise, described(worst), described(best)))
+        };
+        let (_, worst, best) = CUTS.into_iter().filter_map(at_size).max_by(|a, b| a.0.total_cmp(&b.0))?;
+        Some(format!(
+            "coverage differs between regions by more than chance: it is {worst}, and {best}. So the variance is not \
+             the same all over the map; let it change there with `scale`"
+        ))
+    }
+}
+
+fn bounds<'a>(cells: impl IntoIterator<Item = &'a Cell>) -> Bounds<2> {
+    Bounds::of(cells.into_iter().map(|cell| cell.place))
+}
+
+fn rows(cells: &[Cell]) -> f64 {
+    cells.iter().map(|cell| cell.rows).sum()
+}
+
+fn share(cells: &[Cell]) -> f64 {
+    cells.iter().map(|cell| cell.covered).sum::<f64>() / rows(cells)
+}
+
+fn described(region: &[Cell]) -> String {
+    let bounds = bounds(region);
+    let shortest = bounds.sides().into_iter().filter(|&side| side > 0.0).fold(1e3, f64::min);
+    let decimals = (2.0 - shortest.log10().floor()).clamp(0.0, 12.0) as usize;
+    let [from, to] = bounds.corners().map(|[x, y]| format!("({x:.decimals$}, {y:.decimals$})"));
+    format!("{:.1}% from {from} to {to}", 100.0 * share(region))
+}
+
+/// Cuts the longer side so often, each time into halves of about equally many rows. A single cell stays whole.
+fn halved(cells: &mut [Cell], cuts: u32) -> Vec<&mut [Cell]> {
+    if cuts == 0 || cells.len() < 2 {
+        return vec![cells];
+    }
+    let [width, height] = bounds(&*cells).sides();
+    let axis = usize::from(height > width);
+    cells.sort_by(|a, b| a.place[axis].total_cmp(&b.place[axis]));
+    let mut missing = rows(cells) / 2.0;
+    let first = cells.iter().take_while(|cell| {
+        missing -= cell.rows;
+        missing >= 0.0
+    });
+    let first = first.count().clamp(1, cells.len() - 1);
+    let (first, second) = cells.split_at_mut(first);
+    [first, second].into_iter().flat_map(|half| halved(half, cuts - 1)).collect()
+}
+
+/// The analysis of variance of the parts' coverage, as a standard normal variable. Nothing if there are too few rows or places.
+fn surprise(regions: &mut [&mut [Cell]]) -> Option<f64> {
+    let all = regions.iter().map(|region| rows(region)).sum::<f64>();
+    let overall = regions.iter().map(|region| rows(region) * share(region)).sum::<f64>() / all;
+    let (mut between, mut within, mut parts) = (0.0, 0.0, 0);
+    for region in regions.iter_mut() {
+        let own = share(region);
+        between += rows(region) * (own - overall).powi(2);
+        for part in halved(region, PARTS.0) {
+            within += rows(part) * (share(part) - own).powi(2);
+            parts += 1;
+        }
+    }
+    if regions.len() < 2 || 2 * parts < regions.len() << PARTS.0 || all < PARTS.1 * parts as f64 {
+        return None;
+    }
+    let degrees = [regions.len() - 1, parts - regions.len()].map(|count| count as f64);
+    // Parts that happen to agree better than independent rows would are no evidence.
+    let ratio = between / degrees[0] / (within / degrees[1]).max(overall * (1.0 - overall));
+    // Paulson's approximation of the F distribution.
+    let ([a, b], root) = (degrees.map(|count| 2.0 / (9.0 * count)), libm::cbrt(ratio));
+    Some(((1.0 - b) * root - (1.0 - a)) / (a + b * root * root).sqrt())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Each of so many `places` has so many rows, which are all covered or all missed, with a `chance` that depends on `x`.
+    fn warning(seed: u64, [places, rows]: [usize; 2], chance: impl Fn(f64) -> f64) -> Option<String> {
+        let (mut random, mut coverage) = (ChaCha8Rng::seed_from_u64(seed), Coverage::default());
+        for _ in 0..places {
+            let place: [f64; 2] = random.random();
+            let is_covered = random.random_bool(chance(place[0]));
+            (0..rows).for_each(|_| coverage.add(place, is_covered));
+        }
+        assert!(coverage.cells.len() <= MOST_CELLS);
+        coverage.warning(0.95)
+    }
+
+    #[test]
+    fn chance_gives_no_warning_even_if_errors_come_in_groups() {
+        for shape in [[0, 1], [1, 900], [700, 1], [3_000, 1], [400, 30]] {
+            let alarms = (0..200).filter_map(|seed| warning(seed, shape, |_| 0.95));
+            assert_eq!(alarms.count(), 0, "{shape:?}");
+        }
+    }
+
+    #[test]
+    fn a_region_that_is_badly_covered_is_named_unless_the_difference_is_slight() {
+        for places in [3_000, 60_000] {
+            let text = warning(1, [places, 1], |x| if x < 0.5 { 0.98 } else { 0.85 }).expect("they differ");
+            let corner = text.split_once("from (").expect("it names the worst").1;
+            assert!(corner[..4].parse::<f64>().unwrap() >= 0.49, "{text}");
+        }
+        assert_eq!(warning(1, [400_000, 1], |x| if x < 0.5 { 0.955 } else { 0.945 }), None);
+    }
+}
