@@ -14,7 +14,9 @@ those on the rings against exact ones.
 
 import argparse
 import collections
+import contextlib
 import dataclasses
+import gzip
 import itertools
 import json
 import math
@@ -37,6 +39,8 @@ POPULARITY = [0, 1, 2, 3, 4, 0, 0, 1, 2, 3, 4, 0]
 # The box that an analyst would search, as factors of the true parameters, and how far (in logs) a first guess may be off.
 LIMITS = {"variance": (0.01, 100), "range": (0.01, 100), "smoothness": (0.2, 6), "nugget": (0.002, 200)}
 SCATTER = {"variance": 0.7, "range": 0.7, "smoothness": 0.3, "nugget": 0.7}
+# With --traces. A trace costs its gang a little, and a node keeps only its last sixteen.
+TRACED_ONE_IN = 7
 
 
 @dataclasses.dataclass(frozen=True)
@@ -61,6 +65,8 @@ class Outcome:
     submitted: float
     ended: float
     evaluation: dict
+    fit: str
+    is_traced: bool
 
 
 class Search:
@@ -93,7 +99,8 @@ class Analyst:
     def __init__(self, dataset, seed, options):
         self.client, self.dataset = dataset.cluster.client(), dataset
         self.batch, self.points, self.drain = options.batch, options.points, options.drain
-        self.rng = random.Random(seed)
+        self.rng, self.is_traced = random.Random(seed), options.traces is not None
+        self.settings = {} if options.width is None else {"nodes": options.width}
         self.outcomes, self.fit_seconds = [], []
 
     def work(self, stop):
@@ -110,18 +117,19 @@ class Analyst:
         def submit(search, point):
             if point:
                 submitted = time.monotonic()
-                seq = self.client.submit(fit, dict(zip(LIMITS, point)))
-                flying.append((search, point, seq, submitted))
+                is_traced = self.is_traced and len(self.outcomes) % TRACED_ONE_IN == TRACED_ONE_IN - 1
+                seq = self.client.submit(fit, dict(zip(LIMITS, point)), **self.settings, trace=is_traced)
+                flying.append((search, point, seq, submitted, is_traced))
 
         for _ in range(self.batch):
             search = Search(self.dataset.data.parameters, self.points, self.rng)
             submit(search, search.wanted())
         while flying:
-            search, point, seq, submitted = flying.popleft()
+            search, point, seq, submitted, is_traced = flying.popleft()
             evaluation = self.client.outcome_or_cancel(fit, seq, lambda: stop.is_set() and time.monotonic() - submitted > self.drain)
             parameters = dict(zip(LIMITS, point))
             ended = time.monotonic()
-            self.outcomes.append(Outcome(self.dataset, parameters, submitted, ended, evaluation))
+            self.outcomes.append(Outcome(self.dataset, parameters, submitted, ended, evaluation, fit, is_traced))
             if stop.is_set():
                 continue
             if evaluation["state"] == "failed" and evaluation["error"]["retryable"]:
@@ -211,6 +219,17 @@ def compare_with_other_run(answers, path):
             answer["gap"] = harness.gap(answer, other, one_is_turned=False)
 
 
+def keep_traces(analysts, window, folder):
+    """Those of the evaluations that count, as far as their nodes still have them."""
+    folder.mkdir(parents=True, exist_ok=True)
+    for index, analyst in enumerate(analysts):
+        for nth, outcome in enumerate(analyst.outcomes):
+            if outcome.is_traced and window.counts(outcome):
+                with contextlib.suppress(harness.Refused):
+                    trace = analyst.client.call("GET", f"/v1/fits/{outcome.fit}/evaluations/{outcome.evaluation['seq']}/trace", parse=bytes)
+                    (folder / f"{outcome.dataset.case}-{index}-{nth}.json.gz").write_bytes(gzip.compress(trace, 5))
+
+
 def summarize(analysts, window):
     # Evaluations still out when the window closes count as waits, so a stall cannot hide.
     waited = [o for analyst in analysts for o in analyst.outcomes if o.ended >= window.opened]
@@ -220,6 +239,7 @@ def summarize(analysts, window):
     cases = dict.fromkeys(o.dataset.case for o in counted)
     return summarize_some(waited, window) | {
         "seconds": window.seconds,
+        "unix_times": [time.time() - time.monotonic() + it for it in (window.opened, window.closed)],
         "nodes": len(window.before),
         "cases": {case: summarize_some([o for o in waited if o.dataset.case == case], window) for case in cases},
         "per_analyst": [sum(map(window.counts, analyst.outcomes)) for analyst in analysts],
@@ -233,6 +253,7 @@ def summarize(analysts, window):
         "idle_fraction": window.idle_fraction(),
         "peak_rss_bytes": max(report["peak_rss_bytes"] for report in reports),
         "peak_receive_bytes": max(report["peak_receive_bytes"] for report in reports),
+        "reports": [[o.evaluation.get("report") for o in analyst.outcomes] for analyst in analysts],
         "waits": [(o.dataset.case, o.ended - window.opened, o.ended - o.submitted) for o in waited],
     }
 
@@ -297,6 +318,8 @@ def parse_arguments():
     parser.add_argument("--warmup", type=float, default=0, help="seconds of load before it")
     parser.add_argument("--drain", type=float, default=math.inf, metavar="SECONDS", help="after it, cancel an evaluation that has taken so long")
     parser.add_argument("--own-tokens", action=argparse.BooleanOptionalAction, default=True, help="and a mirror image of the dataset, so that analysts share only the nodes")
+    parser.add_argument("--width", type=int, metavar="NODES", help="of every gang (default: the cluster's choice)")
+    parser.add_argument("--traces", type=Path, metavar="FOLDER", help="keeps some evaluations' traces, for phases.py")
     parser.add_argument("--against", type=Path, metavar="FILE", help="the --json of another program, with the same seed")
     parser.add_argument("--verify", type=int, default=0, help="answers to hold against all double")
     parser.add_argument("--kill-at", type=float, metavar="SECONDS", help="kill a node in the window")
@@ -331,6 +354,8 @@ def main():
         datasets = upload(cluster, data, options)
         analysts = [Analyst(dataset, f"{options.seed}/{index}", options) for index, dataset in enumerate(datasets)]
         window = run_load(cluster, analysts, options)
+        if options.traces:
+            keep_traces(analysts, window, options.traces)
         saved = [o for analyst in analysts for o in analyst.outcomes if is_saved(o.evaluation)]
         gaps = compare_with_double(saved, options)
         wrong = [f for o in saved for f in harness.flaws(o.evaluation, o.parameters, o.dataset.sites)]
