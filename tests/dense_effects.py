@@ -1,6 +1,6 @@
 """A model with random effects by dense algebra: the effects go into the matrix, which Cholla never forms.
 
-A table is as for `dense_models`, and may have the columns `group` and `height`, which is a covariate.
+A table is as for `dense_models`, and may have the columns `group`, `kind` and `height`, which is a covariate.
 """
 
 import dense_models
@@ -39,7 +39,7 @@ class Mixed:
         return field + parameters.get("effect_variance", 0) * share_a_level(a, b)
 
     def matrix(self, parameters):
-        noise = parameters["nugget"] + self.data.get("noise", np.zeros(len(self.data)))
+        noise = dense_models.nuggets(self.data, parameters).astype(float) + self.data.get("noise", 0)
         return self.between(self.data, self.data, parameters) + np.diag(noise)
 
     @property

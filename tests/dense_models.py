@@ -62,15 +62,21 @@ def between(new, data, parameters, whole=None, correlation=exact_correlation):
     return total
 
 
+def nuggets(data, parameters):
+    """That of each row. If there are several, the column `kind` chooses among them, from 1."""
+    kinds = data["kind"] if "nugget2" in parameters else np.ones(len(data), int)
+    return np.array([parameters[f"nugget{kind}".removesuffix("1")] for kind in kinds], LONG)
+
+
 def matrix(data, parameters):
     known = data.noise.to_numpy(LONG) if "noise" in data else np.zeros(len(data), LONG)
-    return between(data, data, parameters) + np.diag(known + LONG(parameters["nugget"]))
+    return between(data, data, parameters) + np.diag(known + nuggets(data, parameters))
 
 
 def derivatives(data, parameters):
     """Of the matrix, by each parameter in turn, from central differences."""
     for name, value in parameters.items():
-        step = 1e-6 * {"angle": 10, "nugget": parameters["variance"]}.get(name, value)
+        step = 1e-6 * (parameters["variance"] if name.startswith("nugget") else 10 if name == "angle" else value)
         up, down = (matrix(data, parameters | {name: value + by}) for by in (step, -step))
         yield ((up - down) / (LONG(value + step) - LONG(value - step))).astype(float)
 

@@ -47,6 +47,9 @@ def case(features, mean, share, sites=40, times=12, seed=0):
         table["day"], fields["replicate"] = rng.integers(3, size=rows), "day"
     if "noise" in features:
         table["noise"], fields["noise"] = size * 10 ** rng.uniform(-2, 0, rows), "noise"
+    if "kinds" in features:
+        table["kind"], fields["nugget_by"] = rng.choice([1, 2, 3], rows, p=[0.2, 0.6, 0.2]), "kind"
+        parameters |= {"nugget2": 3 * size, "nugget3": 0.01 * size}
     parameters |= {} if share is None else {"effect_variance": share * size}
     is_kept = (site < sites) & (rng.random(rows) < 0.9)
     data, new = table[is_kept], pd.concat([table[~is_kept][:6], table[site >= sites][:: times // 4]])

@@ -19,7 +19,6 @@ CASES = {
     "effects of groups": ({"group", "twice"}, MEAN),
     "no nugget and nothing that lasts": ({"zeros", "uneven"}, MEAN),
     "a nugget for each kind": ({"kinds", "noise", "twice"}, REML),
-    "kinds without times": ({"kinds", "timeless", "effects", "replicate"}, MEAN),
     "two pollutants": ({"pollutants", "twice"}, REML),
     "two pollutants without times": ({"pollutants", "twice", "timeless", "effects", "replicate"}, MEAN),
     "few rows": ({"few", "twice"}, REML),
@@ -164,7 +163,7 @@ def test_a_model_of_logarithms_has_its_jacobian_and_the_derivative_by_its_shift(
 
 
 @pytest.mark.parametrize(
-    "name", ["restricted, on the sphere", "separable with effects", "a nugget for each kind", "kinds without times"]
+    "name", ["restricted, on the sphere", "separable with effects", "a nugget for each kind"]
 )
 def test_a_fit_ends_at_the_dense_maximum(cluster, name):
     dense, _, fields = case(*CASES[name], sites=30, times=30)
@@ -236,9 +235,6 @@ def test_nuggets_follow_the_rising_order_of_their_labels_or_else_their_numbers(c
     assert "has 2 levels, but the model has 3" in loglik(some.assign(kind=some.kind * 10))
     assert "at most 8" in loglik(dense.data.assign(kind=np.arange(len(dense.data))))
     assert "say which column" in loglik(dense.data, nugget_by=None)
-    assert "does not go with" in str(
-        refusal(opened, cluster, dense.data, optimize=fields | {"covariance": "spacetime"})
-    )
     asked = {"predict": new.to_dict("list"), "interval": "measurement"}
     assert "several nuggets" in str(refusal(lambda: loglik(dense.data, **asked)))
 

@@ -42,8 +42,13 @@ def matrix(problem, parameters):
         end = start + ROWS_AT_ONCE
         sigma[start:end, :end] = between(problem, parameters, data[start:end], data[:end])
         sigma[:start, start:end] = sigma[start:end, :start].T
-    sigma[np.diag_indices_from(sigma)] += parameters["nugget"] + np.asarray(data.get("noise", 0))
+    sigma[np.diag_indices_from(sigma)] += noise(problem, parameters)
     return sigma
+
+
+def noise(problem, parameters):
+    """Of each row, with its nugget."""
+    return dense_models.nuggets(problem.data, parameters).astype(float) + np.asarray(problem.data.get("noise", 0))
 
 
 def design(problem, table):
@@ -97,6 +102,6 @@ class Solution(maps.Kriging):
         """The gradient and the information, in the order of the parameters."""
         derivatives, terms = dense_models.derivatives(self.points, self.model), self.terms(self.points)
         if "effect_variance" in self.model:
-            derivatives = [*derivatives][:-1] + [share_a_level(self.points, self.points)]
+            derivatives = [share_a_level(self.points, self.points) if name == "effect_variance" else it for name, it in zip(self.model, derivatives)]
         forms, traces, information = dense_gradient.parts_of(self.matrix(), derivatives, self.values, terms if terms.size else None, self.problem.reml)
         return (forms - traces) / 2, information

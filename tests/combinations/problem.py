@@ -29,7 +29,7 @@ def within(rng, least, most):
 class Problem:
     """Beside the coordinates, `data` has `value`, a covariate `height`, a factor `soil` and a label `station`.
 
-    If the model needs them, it has `time`, `noise`, the replicate `day` and the effects' label `group` too.
+    If the model needs them, it has `time`, `noise`, the replicate `day`, the effects' label `group` and the nugget's `kind` too.
     """
 
     pattern: str
@@ -62,7 +62,7 @@ class Problem:
         return pd.concat([self.sites_at(rng, rng.random((count - len(repeated), 3))), repeated], ignore_index=True)
 
 
-def draw(rng, rows, is_rough=False, has_effects=False):
+def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False):
     pattern, surface = pick(rng, *layouts.PATTERNS), layouts.Surface(rng, pick(rng, *layouts.SURFACES))
     data = shortened(surface.lay(pattern(rng, rows)))
     n, size = len(data), within(rng, 1e-3, 1e3)
@@ -88,6 +88,12 @@ def draw(rng, rows, is_rough=False, has_effects=False):
         if not is_by_site:
             data["group"] = pick(rng, data.station, rng.permutation(n)) % rng.integers(3, 30)
         features.append("effects by site" if is_by_site else "effects")
+    if has_kinds:
+        count = int(rng.integers(2, 5))
+        # Each kind has a few rows at least, and one may have hardly more.
+        data["kind"] = 1 + rng.permutation(np.r_[np.arange(6 * count) % count, rng.choice(count, n - 6 * count, p=rng.dirichlet(np.ones(count)))])
+        parameters |= {f"nugget{kind}": float(shortened(size * within(rng, 1e-3, 30), 24)) for kind in range(2, count + 1)}
+        features.append("kinds")
 
     intercept = bool(rng.random() < 0.75)
     candidates = ["height", surface.axes[1]] + ["soil"] * intercept + ["time"] * ("time" in data)

@@ -24,6 +24,8 @@ LABELS = (
     lambda k: 2024013100000001 + k,
     lambda k: ["mon", "tue", "a b", "Wed", "é"][k],
 )
+# In rising order, from 1.
+KINDS = None, "-3", "20", "cheap", "reference"
 FACTOR_LEVELS = ["clay", "sand", "peat"], ["z", "none", "A"], [30, 4, 100]
 
 
@@ -64,7 +66,7 @@ class Wording:
         if new is not None:
             added = pd.concat([new, *(self.outside(rng, change) for change in ("near", "far") if change in changes)])
             self.new_count, self.new_order = len(new), self.draw_order(rng, len(added))
-            self.new = self.worded(rng, added.iloc[self.new_order].drop(columns=["value", "noise"], errors="ignore"))
+            self.new = self.worded(rng, added.iloc[self.new_order].drop(columns=["value", "noise", "kind"], errors="ignore"))
 
     def draw_names(self, rng):
         surface = self.problem.surface
@@ -94,6 +96,8 @@ class Wording:
             table["day"] = table.day.map(self.label)
         if "group" in table and "labels" in self.changes:
             table["group"] = "sensor " + table.group.astype(str)
+        if "kind" in table and "labels" in self.changes:
+            table["kind"] = table.kind.map(KINDS.__getitem__)
         table = table.assign(soil=table.soil.map(self.levels.__getitem__)).rename(columns=self.names)
         for name in self.unused:
             table[name] = pick(rng, rng.random(len(table)), rng.integers(2, size=len(table)), "text", np.nan)
@@ -106,7 +110,7 @@ class Wording:
 
     def unit_of(self, parameter):
         units = {"variance": self.value**2, "nugget": self.value**2, "effect_variance": self.value**2, "range": self.length, "time_range": self.time}
-        return units.get(parameter.removesuffix("2"), 1)
+        return units.get(parameter.rstrip("234"), 1)
 
     def call(self, asked):
         """`asked` has the question's own options, in the problem's names and units."""
@@ -120,6 +124,7 @@ class Wording:
             "has_dates": self.has_dates,
             "noise": names.get("noise"),
             "noise_is_sd": self.noise_is_sd,
+            "nugget_by": names.get("kind"),
             "replicate": names.get("day"),
             "effects": names.get("group", "(site)" if "effect_variance" in problem.parameters else "none"),
             "covariates": [names[name] for name in problem.covariates if name != "soil"],

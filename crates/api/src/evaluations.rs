@@ -117,7 +117,6 @@ pub struct NewEvaluation {
     #[schema(value_type = Option<String>)]
     pub effects: Option<Effects>,
     /// A column of labels, each of which has a nugget of its own: in rising order `nugget`, `nugget2`, `nugget3` and so on.
-    /// Not with `nested` or `spacetime`, and for at most 2,000 stations.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nugget_by: Option<String>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for

@@ -20,12 +20,12 @@ pub enum Term {
     Identity,
     /// The [relative derivative](covariance::Covariance::relative_derivative) by the parameter at this place.
     By(usize),
-    /// Not a matrix, but what the drift of the stations' weights adds.
-    Drift,
+    /// Not a matrix, but what the drift of the stations' weights adds, at the stations of one kind.
+    Drift(usize),
     /// Likewise, what the information needs of it: the products with its next order, and with the couplings.
-    SecondDrift,
+    SecondDrift(usize),
     /// The second of those two: the products with the couplings.
-    Coupled,
+    Coupled(usize),
     /// The sites' noises, if some are known. Without them the covariance matrix is the relative derivative by the variance.
     Noise,
 }

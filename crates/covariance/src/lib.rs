@@ -31,6 +31,7 @@ pub use generator::{
 };
 pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, Untransformed};
 pub use model::{Model, ModelError};
+pub use nuggets::Nuggets;
 pub use panel::{Irregularity, Pattern, Term, TooManyStations};
 pub use parameter::{Domain, MAX_STATIONS, Parameter, Role, Search, Transform};
 pub use pollutants::Coregionalization;

@@ -46,8 +46,7 @@ pub enum ModelError {
     UnknownFamily(String),
     /// It cannot have so many nuggets.
     #[error(
-        "`nugget_by` may have up to {} levels, and does not go with `nested` or `spacetime`; use `network`, or give \
-         each level's known error variance as `noise`",
+        "`nugget_by` may have up to {} levels; join some, or give each row's known error variance as `noise`",
         geometry::MOST_KINDS
     )]
     Nuggets,
@@ -174,10 +173,10 @@ impl Model {
         [Extension::Spacetime, Extension::Separable, Extension::Network].iter().any(|&it| self.has(it))
     }
 
-    /// Whether it is a sum of [products](Self::terms) of a covariance in space and an exponential in time. One with
-    /// several nuggets counts as that even without times, since only the method for panels has those.
+    /// Whether it is a sum of [products](Self::terms) of a covariance in space and an exponential in time. One of
+    /// two pollutants counts as that even without times, since only the method for panels has those.
     pub fn is_of_panels(&self) -> bool {
-        self.has(Extension::Separable) || self.has(Extension::Network) || self.kinds() > 1
+        [Extension::Separable, Extension::Network, Extension::Bivariate].iter().any(|&it| self.has(it))
     }
 
     /// Whether it has random effects that stay out of the matrix, so that their indicators are solved for.
@@ -202,10 +201,7 @@ impl Model {
             return Ok(self);
         } else if self.has(Extension::Bivariate) {
             return Err(ModelError::Pollutants);
-        } else if self.has(Extension::Nested)
-            || self.has(Extension::Spacetime)
-            || kinds > geometry::MOST_KINDS
-        {
+        } else if kinds > geometry::MOST_KINDS {
             return Err(ModelError::Nuggets);
         }
         let wider = Self { further_nuggets: kinds as u8 - 1, values: [0.0; Self::MOST_PARAMETERS], ..self };
@@ -260,6 +256,7 @@ impl Model {
                 (libm::ilogb(self.fields().map(reach).fold(0.0, f64::max)) | 3).saturating_add(1),
             ),
             resolution: if longest < USUAL_RANGE { 0.0 } else { LEAST_IN_RANGES * longest },
+            nuggets: if self.is_of_panels() { 1 } else { self.kinds() },
         }
     }
 

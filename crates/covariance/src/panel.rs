@@ -6,8 +6,7 @@
 use geometry::{MarkedSites, Panel, Station};
 use itertools::Itertools;
 
-use crate::nuggets::FURTHER;
-use crate::{EFFECT_VARIANCE, Extension, MAX_STATIONS, Model, Parameter, Role};
+use crate::{EFFECT_VARIANCE, Extension, MAX_STATIONS, Model, Role};
 
 /// How a term correlates two stations at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -79,28 +78,6 @@ impl Model {
         let name = self.names().nth(index)?;
         let is_variance = matches!(self.role(index), Role::Variance | Role::Nugget);
         self.in_space().index(name).ok().filter(|_| !is_variance)
-    }
-
-    /// How many nuggets a model has, if it has the parameters with these names.
-    pub fn nuggets_among<'a>(names: impl IntoIterator<Item = &'a str>) -> usize {
-        let count = |name| Some(2 + FURTHER.iter().position(|it| it.name == name)?);
-        names.into_iter().filter_map(count).max().unwrap_or(1)
-    }
-
-    /// The place in the model of each kind's nugget.
-    pub fn nuggets(&self) -> Vec<usize> {
-        let is_one = |it: &Parameter| it.role == Role::Nugget || FURTHER.contains(it);
-        self.parameters().enumerate().filter(|(_, it)| is_one(it)).map(|(place, _)| place).collect()
-    }
-
-    /// The variance of a row's error: its kind's nugget, and any known noise. The model must have been
-    /// [checked](MarkedSites::check_kinds) against those rows.
-    pub fn noise(&self, rows: &MarkedSites, row: usize) -> f64 {
-        let nugget = match self.kinds() {
-            1 => self.nugget(),
-            kinds => self.values()[self.nuggets()[rows.kind(row, kinds)]],
-        };
-        nugget + rows.sites().noise().map_or(0.0, |known| known[row])
     }
 }
 

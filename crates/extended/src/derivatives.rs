@@ -22,7 +22,7 @@ const TRUNCATION: f64 = 1e-10;
 
 /// The rows of a dataset, none of them merged, with a model.
 pub struct Dense<'a> {
-    /// It has no second nugget, and is not one of panels.
+    /// It is not one of panels.
     pub model: Model,
     /// Before any placement.
     pub rows: &'a MarkedSites,
@@ -115,7 +115,7 @@ impl Dense<'_> {
         }
         for row in 0..n {
             let known = self.rows.sites().noise().map_or(0.0, |known| known[row]);
-            matrix.set(row, row, precise.sill() + model.nugget() + known);
+            matrix.set(row, row, precise.sill() + model.nugget_of(self.rows, row) + known);
         }
         if let Some(variance) = model.effect_variance() {
             let levels = self.rows.levels().of_row;

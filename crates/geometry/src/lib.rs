@@ -29,5 +29,7 @@ pub use order::{
     halving_order, tile_order,
 };
 pub use paged::Paged;
-pub use sites::{Blur, Bounds, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance};
+pub use sites::{
+    Blur, Bounds, Detached, EARTH_RADIUS_KM, PARTS, Sites, precise_sin_cos, precise_squared_distance,
+};
 pub use threads::{in_parallel, with_threads};

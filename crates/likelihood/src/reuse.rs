@@ -164,7 +164,7 @@ fn name(scope: &[&str], request: &Request, [rows, placed]: [&Problem; 2], target
     let place = |sites: &geometry::Sites, site| sites.placed(site).into_iter().flat_map(|x| [x.hi, x.lo]);
     let (mut sums, mut bytes) = ([0_u128; 2], Vec::new());
     for site in 0..sites.len() {
-        let noise = sites.noise().map(|noise| noise[site]);
+        let noise = sites.noise().map(|noise| noise[site]).into_iter().chain([sites.kind(site) as f64]);
         let numbers = place(sites, site).chain(noise).chain(covariates.iter().map(|column| column[site]));
         bytes.clear();
         numbers.for_each(|number| bytes.extend(number.to_le_bytes()));

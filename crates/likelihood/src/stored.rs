@@ -44,7 +44,7 @@ impl Attempt {
             && self.has_hierarchy()
             && request.product != Some(Product::EveryEntry)
             && !model.has_time()
-            && request.marks.nugget_by.is_none()
+            && (model.kinds() == 1 || request.marks.nugget_by.is_some())
             && model.effect_variance().is_some() == request.marks.effects.is_some()
             && !(turns_new_sites && model.fields().any(is_too_rough))
             && request.places != Places::SitesLeftOut
@@ -74,9 +74,7 @@ impl Attempt {
     /// The verdict, if a stored `problem` turns out to have few stations, or stations that its model cannot merge.
     pub fn unsuited_to(&self, problem: &Problem) -> Option<Verdict> {
         let (stations, model) = (problem.stored().and(problem.stations())?, &self.request.model);
-        if model.nugget() == 0.0
-            && let Err(why) = crate::policy::repeats::refuse(problem)
-        {
+        if let Err(why) = crate::policy::repeats::refuse(problem, model) {
             return Some(Verdict::Refused(why));
         }
         // It must be admitted again, as the whole dataset takes more memory. What has been counted need not be again.

@@ -156,6 +156,7 @@ impl Intact for Source {
 struct Merging {
     marks: Marks,
     has_time: bool,
+    nuggets: usize,
     found: Result<Option<Unplaced>, DataError>,
 }
 
@@ -255,7 +256,7 @@ impl Problem {
     /// The [placed](Self::placed) problem of the rows' stations. Nothing if few rows repeat, or if the model gives two
     /// rows of a station no noise.
     pub fn merged(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
-        let has_time = model.has_time();
+        let (has_time, nuggets) = (model.has_time(), model.kinds());
         let find = || {
             if self.is_stored()
                 || !Stations::are_few(self.dataset().sites().estimate_distinct(), self.dataset().len())
@@ -263,7 +264,7 @@ impl Problem {
                 return Ok(None);
             }
             let marked = MarkedSites::read(self.dataset(), marks, has_time)?;
-            Ok(Stations::find(&marked).map(|stations| {
+            Ok(Stations::find(&marked, marked.kinds_among(nuggets)?).map(|stations| {
                 let rows = Vec::from_iter((0..stations.count()).map(|station| stations.first_row(station)));
                 let problem =
                     Self { stations: Some(stations.into()), ..Self::new(self.dataset().as_stations(&rows)) };
@@ -271,8 +272,12 @@ impl Problem {
             }))
         };
         let merging = self.cached(
-            |kept: &Merging| kept.marks == *marks && kept.has_time == has_time && kept.found.is_ok(),
-            || Merging { marks: marks.clone(), has_time, found: find() },
+            |kept: &Merging| {
+                kept.marks == *marks
+                    && (kept.has_time, kept.nuggets) == (has_time, nuggets)
+                    && kept.found.is_ok()
+            },
+            || Merging { marks: marks.clone(), has_time, nuggets, found: find() },
         );
         match merging.found.clone()? {
             Some((marked, problem)) if problem.stations().is_some_and(|stations| stations.suit(model)) => {
@@ -282,7 +287,7 @@ impl Problem {
         }
     }
 
-    /// The problem in which this model depends on distance alone, and whose sites carry any known noise. Nothing if
+    /// The problem in which this model depends on distance alone, and whose sites carry any known noise and kinds. Nothing if
     /// that is this one.
     pub fn placed(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
         let read = || MarkedSites::read(self.dataset(), marks, model.has_time()).map(Arc::new);

@@ -145,17 +145,22 @@ impl Request {
         }
     }
 
+    /// Whether the rows of its matrix differ in their noise, by a known part or by their nuggets.
+    pub fn has_unequal_noise(&self) -> bool {
+        self.marks.noise.is_some() || self.model.metric().nuggets > 1
+    }
+
     /// The parameters of the gradient whose derivatives must be generated. That by the nugget is the identity, and that
     /// by the variance follows from the matrix itself, unless the matrix has further terms, or is all but the nugget.
-    /// With known noise the identity is generated too, since the wavelet basis is then not orthogonal. An attempt adds the
+    /// With unequal noise each nugget's is generated too, since the wavelet basis is then not orthogonal. An attempt adds the
     /// [noise itself](crate::setup::Setup::derivatives).
     pub fn generated(&self) -> impl Iterator<Item = usize> {
         /// Taking the nugget off the matrix leaves fewer than eight digits of a field with less than this share of it.
         const FAINT: f64 = 1e-8;
         let is_faint = self.model.variance() < FAINT * self.model.nugget();
         self.gradient.iter().copied().filter(move |&index| match self.model.role(index) {
-            Role::Effect => false,
-            Role::Nugget => self.marks.noise.is_some(),
+            Role::Effect => self.model.kind_of(index).is_some() && !self.model.is_of_panels(),
+            Role::Nugget => self.has_unequal_noise(),
             Role::Variance => self.model.has(Extension::Nested) || is_faint,
             Role::Shift => false,
             _ => true,

@@ -106,9 +106,10 @@ impl Setup {
             None => Covariance::scaled(&model, factor),
         };
         let NoiseLevels { least, usual } = noise_levels(&model, problem, merged.as_ref());
-        let sill = model.total_variance()
-            + model.nuggets()[1..].iter().map(|&it| model.values()[it]).fold(0.0, f64::max)
-                / model.pollutant_units()[1].powi(2);
+        // The sites of a panel do not carry their kinds, so its further nuggets are counted here.
+        let further = model.nugget_values()[1..].iter().copied().fold(0.0, f64::max);
+        let further = if model.is_of_panels() { further / model.pollutant_units()[1].powi(2) } else { 0.0 };
+        let sill = model.total_variance() + further;
         let diagonal = match sites.has_own_noise() {
             false => sill + usual,
             true => (sill + usual.max(HIDDEN_NOISE * sill)) * (1.0 + 4.0 / f64::from(1 << SCALE_BITS)),
@@ -215,7 +216,7 @@ impl Setup {
         let is_variance =
             |index: &usize| request.model.role(*index) == Role::Variance && !generated.contains(index);
         let mut known_noise = None;
-        match request.gradient.iter().copied().find(is_variance).filter(|_| request.marks.noise.is_some()) {
+        match request.gradient.iter().copied().find(is_variance).filter(|_| request.has_unequal_noise()) {
             Some(index) if self.noise.usual > FAINT * self.covariance.model().variance() => {
                 generated.push(index)
             }
@@ -226,7 +227,7 @@ impl Setup {
         let is_implied = |index: &usize| {
             !generated.contains(index) && !matches!(request.model.role(*index), Role::Effect | Role::Shift)
         };
-        if self.merged.is_some() && request.marks.noise.is_none() && request.gradient.iter().any(is_implied) {
+        if self.merged.is_some() && !request.has_unequal_noise() && request.gradient.iter().any(is_implied) {
             generated.push(self.nugget_index());
         }
         let last = generated.iter().copied().fold(last, usize::max);
@@ -438,14 +439,14 @@ impl Setup {
 }
 
 fn noise_levels(model: &Model, problem: &Problem, merged: Option<&Merged>) -> NoiseLevels {
-    let (sill, nugget) = (model.sill(), model.nugget());
-    let sample = match (merged, problem.dataset().sites().noise(), problem.stored()) {
-        (Some(merged), ..) => return merged.noise_levels(sill),
-        (_, None, _) => return NoiseLevels { least: nugget, usual: nugget },
-        (_, _, Some(stored)) => stored.form.survey(KnownNoise),
-        (_, Some(known), None) => NoiseSample::of(known.len(), 0..known.len(), |site| known[site]),
+    let (sill, nuggets, sites) = (model.sill(), model.nugget_values(), problem.dataset().sites());
+    let sample = match (merged, problem.stored()) {
+        (Some(merged), _) => return merged.noise_levels(sill),
+        _ if !sites.has_own_noise() => return NoiseLevels { least: nuggets[0], usual: nuggets[0] },
+        (_, Some(stored)) => stored.form.survey(KnownNoise),
+        (_, None) => NoiseSample::of_known(sites, 0..sites.len()),
     };
-    sample.levels(sill, |known| nugget + known)
+    sample.levels(sill, |known, kind| nuggets[kind] + known)
 }
 
 /// Names the matrix and the data of a [`Setup`] on a stored form.

@@ -196,7 +196,7 @@ impl Survey for AllNoises {
     }
 }
 
-/// The known noise of sites that are not stations.
+/// The known noise and the kinds of sites that are not stations.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct KnownNoise;
 
@@ -206,8 +206,7 @@ impl Survey for KnownNoise {
     const LIFE: Life = Life::Form;
 
     fn of_piece(&self, form: &Form, sites: Range<usize>) -> NoiseSample {
-        let all = form.unpadded_sites();
-        NoiseSample::of(form.sites, sites, |site| all.noise().map_or(0.0, |known| known[site]))
+        NoiseSample::of_known(&form.unpadded_sites(), sites)
     }
 
     fn total(&self, _: &Form, parts: Vec<NoiseSample>) -> NoiseSample {

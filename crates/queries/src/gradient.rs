@@ -135,9 +135,9 @@ impl Gradient {
         };
         let by_effects = parameters
             .iter()
-            .any(|&index| roles[index] == Role::Effect)
+            .any(|&index| model.is_of_effects(index))
             .then(|| effects::Derivative::new(setup, all));
-        let by_effects = |index: usize| by_effects.as_ref().filter(|_| roles[index] == Role::Effect);
+        let by_effects = |index: usize| by_effects.as_ref().filter(|_| model.is_of_effects(index));
         let form_of = |&index: &usize| {
             if let Some(derivative) = by_effects(index) {
                 return derivative.form();
@@ -149,10 +149,7 @@ impl Gradient {
             sum
         };
         let mut forms: Vec<_> = parameters.iter().map(form_of).collect();
-        let within = parameters
-            .iter()
-            .position(|&index| index == nugget)
-            .and_then(|place| Deviations::new(setup, place));
+        let within = Deviations::new(setup);
         within.iter().for_each(|within| within.add_forms(sums, &mut forms));
         let along = |direction: &Direction| -> Vec<f64> {
             let weights = padded(&direction.weights, sums.vectors());
@@ -187,7 +184,8 @@ impl Gradient {
             weight.abs() * (sums.trace(term).abs() + forms)
         };
         let size = |&index: &usize| match roles[index] {
-            Role::Effect | Role::Shift => 0.0,
+            Role::Shift => 0.0,
+            _ if model.is_of_effects(index) => 0.0,
             _ => terms(index).iter().map(size).sum(),
         };
         let mut sizes = Vec::from_iter(parameters.iter().map(size));
@@ -239,7 +237,7 @@ impl Gradient {
         );
         let mut roundings: Vec<_> =
             entry_errors.iter().map(|error| error * checked.effect_on_fitting_values(sums)).collect();
-        if let Some((place, whole)) = subtracted {
+        for (place, whole) in subtracted.into_iter().flatten() {
             roundings[place] = roundings[place].max(MOST_BLUR * (LEAST_LEFT * whole).sqrt());
         }
         let given = model.scaled(setup.unit() * setup.unit());

@@ -8,7 +8,7 @@
 //! If there are fewer sites than probes, combinations of the probes make up a whole basis, and nothing is left to chance.
 
 use check::{Checked, DerivativeSums, Direction, Sums, Term};
-use covariance::{Role, SmallFactor};
+use covariance::SmallFactor;
 use itertools::Itertools;
 use problem::Ordered;
 use problem::landmarks::Pools;
@@ -48,7 +48,7 @@ pub(super) struct Probed<'a> {
     landmarks: Option<Whitened>,
     /// See [`Whitened::basis`]. Nothing unless every site is a landmark.
     basis: Option<Vec<Vec<f64>>>,
-    /// If rows are merged, and one of the derivatives is by the nugget.
+    /// If rows are merged, and one of the derivatives is by a nugget.
     within: Option<Deviations<'a>>,
     /// If one is by the variance of random effects, with its place.
     by_effects: Option<(usize, &'a effects::Derivative)>,
@@ -238,7 +238,7 @@ impl Whitened {
         let indicators = Original::from(Dense::from_fn(count, levels, |r, level| own.get(1 + level, r)));
         let outer = Dense::product_transposed(indicators.whole(), indicators.whole());
         let widened = |(&index, derivative): (&usize, &Original)| {
-            let is_effect = model.role(index) == Role::Effect;
+            let is_effect = model.is_of_effects(index);
             Original::from(Dense::from_fn(count + levels, count + levels, |r, c| match is_effect {
                 _ if r.max(c) >= count => 0.0,
                 true => model.variance() * outer.get(r, c),

@@ -10,7 +10,7 @@
 //! has no closed expectation, and is taken from the data at hand.
 
 use check::{Checked, Direction, form};
-use covariance::{Jacobian, Role, SmallFactor};
+use covariance::{Jacobian, SmallFactor};
 use problem::setup::Setup;
 use tile::dot;
 
@@ -55,7 +55,7 @@ impl ShiftSums {
         };
         let rows = sites + setup.within.as_ref().map_or(0, |within| within.rows);
         let model = setup.covariance.model();
-        let effects = setup.gradient.iter().position(|&index| model.role(index) == Role::Effect);
+        let effects = setup.gradient.iter().position(|&index| model.is_of_effects(index));
         Some(Self {
             gap: setup.design.logs()?.gap(),
             jacobian: checked.jacobian?,
@@ -108,8 +108,10 @@ pub(super) fn add_deviations(setup: &Setup, removed: &[Direction], information: 
     let taken = |matrix: &[f64]| removed.iter().map(|it| form(matrix, &it.weights, &it.weights)).sum::<f64>();
     let (last, gram) = (information.len() - 1, Vec::from_iter(within.gram.iter().map(|sum| sum.hi)));
     information[last][last] += (within.rows as f64 - taken(&gram)) / 2.0;
-    if let Some(nugget) = setup.gradient.iter().position(|&index| index == setup.nugget_index()) {
-        let (by_nugget, unit) = (merged.by_nugget(), setup.covariance.model().unit(setup.nugget_index()));
+    let model = setup.covariance.model();
+    for (nugget, &index) in setup.gradient.iter().enumerate() {
+        let Some(kind) = model.kind_of(index) else { continue };
+        let (by_nugget, unit) = (merged.by_nugget(kind), model.unit(index));
         information[last][nugget] += unit * (by_nugget.trace - taken(&by_nugget.forms)) / 2.0;
         information[nugget][last] = information[last][nugget];
     }

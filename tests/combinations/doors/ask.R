@@ -19,6 +19,7 @@ model <- list(
   reformulate(c(if (o$intercept) "1" else "0", quoted(c(o$covariates, o$factors))), as.name(o$value)), data,
   coords = if (o$states_axes || length(o$coordinates) == 3) one_sided(o$coordinates), geographic = if (o$states_axes) o$geographic,
   time = one_sided(o$time), noise = one_sided(o[["noise"]], if (o$noise_is_sd) "^2" else ""), replicate = one_sided(o$replicate),
+  nugget_by = one_sided(o$nugget_by),
   effects = o$effects, covariance = o$covariance, transform = o$transform, reml = o$reml, method = o$method, precision = o$precision, product = o$product
 )
 
@@ -35,7 +36,7 @@ verbs <- list(
   },
   predict = function() {
     new <- users_table("new.csv")
-    found <- predict(given(), new, "prediction", o$level, nsim = o$draws, limit = o$limit, precision = o$precision)
+    found <- predict(given(), new, if (length(o$nugget_by)) "confidence" else "prediction", o$level, nsim = o$draws, limit = o$limit, precision = o$precision)
     bounds <- attr(found, "error_bound")
     answer <- list(mean = I(found$mean), variance = I(found$variance), mean_bound = bounds[["mean"]], variance_bound = bounds[["variance"]])
     answer <- c(answer, list(upper = I(found$upr), exceedance = I(found$exceedance)))

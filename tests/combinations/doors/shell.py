@@ -18,6 +18,7 @@ def model_flags(o):
         "value": o["value"] != "value" and o["value"],
         "time": o["time"] != "time" and o["time"],
         "noise-sd" if o["noise_is_sd"] else "noise": o["noise"],
+        "nugget-by": o["nugget_by"],
         "covariates": ",".join(o["covariates"]),
         "factors": ",".join(o["factors"]),
         **{name: o[name] for name in ("replicate", "effects", "covariance", "transform")},
@@ -68,7 +69,7 @@ class Shell:
 
     def predict(self, o):
         flags = stated({"draws": o["draws"], "seed": o["seed"], "regions": "region", "weights": "weight"}) if o["draws"] else []
-        flags += ["--interval=measurement", f"--level={o['level']}", f"--limit={o['limit']!r}"]
+        flags += [f"--interval={'field' if o['nugget_by'] else 'measurement'}", f"--level={o['level']}", f"--limit={o['limit']!r}"]
         found = self.run("predict", o, *self.given(o), f"--at={self.folder / 'new.csv'}", f"--out={self.folder / 'out.csv'}", *flags)
         rows = pd.read_csv(self.folder / "out.csv", float_precision="round_trip")
         answer = {name: rows[name] for name in ("mean", "variance", "upper", "exceedance")}

@@ -44,6 +44,7 @@ class RatioTest(Question):
         hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
         hypotheses += [{"variance2": 0.0}] * 2 * ("variance2" in truth)
         hypotheses += [{"effect_variance": 0.0}] * 2 * ("effect_variance" in truth)
+        hypotheses += [{"nugget2": truth["nugget2"]}] * 4 if "nugget2" in truth else []
         self.hypothesis = pick(rng, *hypotheses)
         self.free = {"variance", *self.hypothesis, *(name for name in ("range", "nugget") if rng.random() < 0.5)}
         self.free |= {"angle"} if "ratio" in self.free and rng.random() < 0.7 else set()
@@ -90,7 +91,7 @@ class RatioTest(Question):
 
     def worth(self, peak, variance):
         """How far the log-likelihood falls without that field, when the other free variances may take its place."""
-        others, without = sorted(self.free & {"variance", "variance2", "nugget", "effect_variance"} - {variance}), peak | {variance: 1e-8 * peak[variance]}
+        others, without = sorted(self.free & {"variance", "variance2", "nugget", "nugget2", "effect_variance"} - {variance}), peak | {variance: 1e-8 * peak[variance]}
 
         def loss(logs):
             return -self.loglik(without | {name: (peak[name] + peak[variance]) * np.exp(it) for name, it in zip(others, logs)})[0]

@@ -27,7 +27,7 @@ class Folds(Question):
         for fold in np.unique(folds):
             rest = dense.Solution(self.problem, kept=folds != fold, sigma=self.solution.sigma)
             expected[:, folds == fold] = rest.predict(data[folds == fold])
-        expected[1] += self.problem.parameters["nugget"] + np.asarray(data.get("noise", 0))
+        expected[1] += dense.noise(self.problem, self.problem.parameters)
         expected[3] += 1e-15 * expected[1]
         return expected
 

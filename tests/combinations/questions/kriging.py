@@ -58,7 +58,7 @@ class Map(Question):
         may_be_listed = not self.options["draws"] and len(mean) <= LISTED_SITES
         yield from check_sites(answer, self.expected, self.solution.parameters["variance"], may_be_listed)
         if "upper" in answer:
-            half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"])
+            half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"] * ("kind" not in self.problem.data))
             yield from beyond("an interval is off", abs(answer["upper"] - mean - half), 1e-8 * half + 1e-14 * abs(mean))
         # Where the variance is zero, a rounding of the mean decides the chance.
         is_clear = variance > LEAST_VARIANCE * self.solution.parameters["variance"]

@@ -1,11 +1,11 @@
-//! The diagonal of the matrix, where sites have noise of their own: known variances, or those of stations' means.
+//! The diagonal of the matrix, where sites have noise of their own: known variances, their kinds' nuggets, or those of stations' means.
 //!
 //! A noise that is far above the sill would make the diagonal's rounding far larger than that of any other entry. So we
 //! count that rounding as a small *relative* change of the noise, and not as an error of the entry (Lemma 25).
 
 use std::sync::Arc;
 
-use geometry::{Paged, Sites};
+use geometry::{MOST_KINDS, Paged, Sites};
 use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
@@ -37,29 +37,43 @@ impl StationNoise {
 /// What the [`NoiseLevels`] are found from.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct NoiseSample {
-    least: f64,
-    some: Vec<f64>,
+    /// Of each kind.
+    least: [f64; MOST_KINDS],
+    some: Vec<(f64, usize)>,
 }
 
 impl NoiseSample {
-    /// Of some `sites` among so many in `all`, each of which has this `noise`.
-    pub fn of(all: usize, sites: std::ops::Range<usize>, noise: impl Fn(usize) -> f64) -> Self {
+    /// Of some `sites` among so many in `all`, each of which has this `noise` and kind.
+    pub fn of(all: usize, sites: std::ops::Range<usize>, noise: impl Fn(usize) -> (f64, usize)) -> Self {
         let step = (all / SAMPLE) | 1;
         let some = (sites.start.next_multiple_of(step)..sites.end).step_by(step).map(&noise).collect();
-        Self { least: sites.map(noise).fold(f64::INFINITY, f64::min), some }
+        let mut least = [f64::INFINITY; MOST_KINDS];
+        sites.map(noise).for_each(|(noise, kind)| least[kind] = least[kind].min(noise));
+        Self { least, some }
+    }
+
+    /// Of the known noise of some of these `sites`.
+    pub fn of_known(sites: &Sites, some: std::ops::Range<usize>) -> Self {
+        Self::of(sites.len(), some, |site| (sites.noise().map_or(0.0, |known| known[site]), sites.kind(site)))
     }
 
     /// That of the sites of both.
     pub fn joined(self, other: Self) -> Self {
-        Self { least: self.least.min(other.least), some: [self.some, other.some].concat() }
+        let least = std::array::from_fn(|kind| self.least[kind].min(other.least[kind]));
+        Self { least, some: [self.some, other.some].concat() }
     }
 
-    /// If each noise is `changed` by a function that never falls, beside a field with this `sill`.
-    pub fn levels(&self, sill: f64, changed: impl Fn(f64) -> f64) -> NoiseLevels {
-        let least = changed(self.least);
+    /// If each noise is `changed` by a function of it and its kind that never falls, beside a field with this `sill`.
+    pub fn levels(&self, sill: f64, changed: impl Fn(f64, usize) -> f64) -> NoiseLevels {
+        let least =
+            self.least.iter().zip(0..).map(|(&it, kind)| changed(it, kind)).fold(f64::INFINITY, f64::min);
         let most = UNINFORMATIVE * (sill + least);
-        let mut sample: Vec<_> =
-            self.some.iter().copied().map(changed).filter(|&noise| noise <= most).collect();
+        let mut sample: Vec<_> = self
+            .some
+            .iter()
+            .map(|&(noise, kind)| changed(noise, kind))
+            .filter(|&noise| noise <= most)
+            .collect();
         sample.sort_unstable_by(f64::total_cmp);
         NoiseLevels { least, usual: sample.get(sample.len() / 2).copied().unwrap_or(most) }
     }
@@ -69,12 +83,14 @@ impl NoiseSample {
 #[derive(Clone, Serialize)]
 pub(super) enum Diagonal {
     Constant,
-    /// Any [known noise](Sites::noise) is added to it, after being multiplied by this factor.
+    /// It has each site's own nugget. Any [known noise](Sites::noise) is added to it, after being multiplied by this factor.
     Known(f64),
     /// It has the stations' noise in place of the nugget.
     Stations(StationNoise),
-    /// It is the derivative of the stations' noise by the nugget.
-    Slopes(StationNoise),
+    /// It is the derivative by the nugget of one kind among several.
+    Kind(usize),
+    /// It is the derivative of the stations' noise by the nugget of this kind.
+    Slopes(StationNoise, usize),
 }
 
 /// What the noises of some sites are like. Each includes the nugget.
@@ -107,12 +123,12 @@ impl Covariance {
     pub fn noise(&self, sites: &Sites, index: usize) -> Twofold {
         match (&self.own, sites.noise(), sites.station(index)) {
             (Diagonal::Known(factor), Some(known), _) => {
-                Twofold::sum_of(self.model.nugget(), factor * known[index])
+                Twofold::sum_of(self.nuggets[sites.kind(index)], factor * known[index])
             }
             (Diagonal::Stations(noise), _, Some(station)) => {
                 (noise.factor * noise.at((sites, index), station)[0]).into()
             }
-            _ => self.model.nugget().into(),
+            _ => self.nuggets[sites.kind(index)].into(),
         }
     }
 
@@ -138,7 +154,10 @@ impl Covariance {
     /// The generated entry of one site with itself.
     pub fn diagonal_at(&self, sites: &Sites, index: usize) -> f64 {
         match (&self.own, sites.station(index)) {
-            (Diagonal::Slopes(noise), Some(station)) => self.diagonal * noise.at((sites, index), station)[1],
+            (Diagonal::Kind(kind) | Diagonal::Slopes(_, kind), _) if *kind != sites.kind(index) => 0.0,
+            (Diagonal::Slopes(noise, _), Some(station)) => {
+                self.diagonal * noise.at((sites, index), station)[1]
+            }
             (Diagonal::Known(_) | Diagonal::Stations(_), _) if sites.has_own_noise() => {
                 self.sill + self.noise(sites, index).hi
             }

@@ -21,7 +21,7 @@ use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
 use crate::family::Curve;
 use crate::octave::{OCTAVE_SHIFT, Octave, ROUNDOFF, SUM_ROUNDINGS};
-use crate::{BranchCut, Model, Role, SERIES_TERMS};
+use crate::{BranchCut, Model, Nuggets, SERIES_TERMS};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
@@ -56,6 +56,8 @@ pub struct Covariance {
     /// Its value for a measurement with itself, without any known noise.
     diagonal: f64,
     own: Diagonal,
+    /// The model's, kept at hand.
+    nuggets: Nuggets,
     /// The model's, kept at hand. Zero once it has been [subtracted](Self::centred).
     sill: f64,
     is_derivative: bool,
@@ -138,14 +140,17 @@ impl Covariance {
     }
 
     fn derivative_times(&self, index: usize, unit: f64) -> Self {
-        let (model, (field, place)) = (self.model, self.model.field_of(index));
+        let (model, kind) = (self.model, self.model.kind_of(index));
+        // Every nugget has the profile of the first.
+        let (field, place) = model.field_of(kind.map_or(index, |_| model.nuggets()[0]));
         let profile = match model.fields().nth(field) {
             Some(field) => Profile::derivative(field, place, unit),
             None => Profile::zero(model.fields().next().expect("a model has a field")),
         };
         let directed = Directed::new(model, index, unit).map(Box::new);
-        let own = match &self.own {
-            Diagonal::Stations(noise) if model.role(index) == Role::Nugget => Diagonal::Slopes(noise.clone()),
+        let own = match (&self.own, kind) {
+            (Diagonal::Stations(noise), Some(kind)) => Diagonal::Slopes(noise.clone(), kind),
+            (_, Some(kind)) if model.kinds() > 1 => Diagonal::Kind(kind),
             _ => Diagonal::Constant,
         };
         Self { directed, own, is_derivative: true, ..Self::of(model, vec![profile]) }.sealed()
@@ -298,6 +303,7 @@ impl Covariance {
             directed: None,
             diagonal: profiles.iter().map(|profile| profile.diagonal).sum(),
             own: Diagonal::Constant,
+            nuggets: model.nugget_values(),
             sill: model.sill(),
             is_derivative: false,
             far_away: profiles.iter().map(Profile::far_away).sum(),
@@ -313,12 +319,13 @@ impl Covariance {
     }
 
     fn checksum(&self) -> u64 {
-        let Self { model, profiles, diagonal, own, sill, far_away, .. } = self;
+        let Self { model, profiles, diagonal, own, nuggets, sill, far_away, .. } = self;
         checksum_of(&(
             model,
             profiles,
             diagonal,
             own,
+            nuggets,
             sill,
             far_away,
             self.directed.as_ref().map(|it| (it.weights, it.rest)),

@@ -57,6 +57,11 @@ pub enum SimulationError {
     /// Its rows would have nothing in common.
     #[error("a model of panels needs rows that share sites and times; give a file of such rows with --like")]
     NoPanel,
+    /// Its rows would lack a column.
+    #[error(
+        "the model needs a column that says which nugget a row has; give a file of such rows with --like"
+    )]
+    NoColumns,
     /// There are no sites, or too many.
     #[error("cannot simulate {0} sites; ask for 1 to {MAX_ROWS}")]
     Size(usize),
@@ -71,6 +76,8 @@ impl Simulation {
         }
         if self.model.is_of_panels() {
             return Err(SimulationError::NoPanel);
+        } else if self.model.kinds() > 1 {
+            return Err(SimulationError::NoColumns);
         }
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
         let coordinates = self.layout.scatter(self.sites, &mut random);

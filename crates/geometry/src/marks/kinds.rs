@@ -22,7 +22,7 @@ pub fn compare_kinds(a: &str, b: &str) -> Ordering {
 
 /// For each label, in the order in which they first appear.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Kinds {
+pub(crate) struct Kinds {
     /// Its place in rising order.
     ranks: Vec<u8>,
     /// One less than the label itself, if all are small counting numbers.
@@ -49,6 +49,12 @@ impl Kinds {
         let numbers =
             || self.numbers.as_deref().filter(|all| all.iter().all(|&it| usize::from(it) < nuggets));
         if self.ranks.len() == nuggets { Some(&self.ranks) } else { numbers() }
+    }
+
+    /// The same, or why the labels of this `column` do not suit them.
+    pub fn places(&self, nuggets: usize, column: &str) -> Result<&[u8], DataError> {
+        let levels = self.ranks.len().max(1);
+        self.among(nuggets).ok_or_else(|| DataError::OtherKinds { column: column.into(), levels, nuggets })
     }
 }
 
@@ -77,11 +83,17 @@ impl MarkedSites {
     pub fn check_kinds(&self, nuggets: usize) -> Result<(), DataError> {
         match &self.schema.marks.nugget_by {
             None if nuggets > 1 => Err(DataError::NoKinds),
-            Some(column) if self.schema.kinds.among(nuggets).is_none() => {
-                Err(DataError::OtherKinds { column: column.clone(), levels: self.kinds(), nuggets })
-            }
-            _ => Ok(()),
+            None => Ok(()),
+            Some(column) => self.schema.kinds.places(nuggets, column).map(drop),
         }
+    }
+
+    /// The place of each row's nugget among so many. Nothing if there is only one, or if the rows are new sites.
+    pub fn kinds_among(&self, nuggets: usize) -> Result<Option<Vec<u8>>, DataError> {
+        let labelled = self.kinds.as_ref().zip(self.schema.marks.nugget_by.as_ref());
+        let Some((labels, column)) = labelled.filter(|_| nuggets > 1) else { return Ok(None) };
+        let places = self.schema.kinds.places(nuggets, column)?;
+        Ok(Some(labels.iter().map(|&label| places[label as usize]).collect()))
     }
 
     /// The place of a row's nugget among so many, which must have passed [the check](Self::check_kinds).

@@ -31,6 +31,8 @@ pub struct Metric {
     pub reach: f64,
     /// The model cannot tell shorter distances apart, so different rows must not come so near.
     pub resolution: f64,
+    /// If this is more than one, each placed row has its [kind](Sites::kind) among so many nuggets.
+    pub nuggets: usize,
 }
 
 /// Distances across one direction count for more than those along it.
@@ -139,6 +141,10 @@ impl MarkedSites {
     /// The axes are: along the direction of anisotropy, across it, time if there is any, and height. On the sphere the
     /// height is the part of a chord that is vertical at the centre of the data.
     pub fn place(&self, metric: &Metric) -> Result<Sites, DataError> {
+        Ok(self.moved(metric)?.with_kinds(self.kinds_among(metric.nuggets)?.map(Into::into)))
+    }
+
+    fn moved(&self, metric: &Metric) -> Result<Sites, DataError> {
         self.centre_for(metric)?;
         let (data_size, extent) =
             (self.schema.extent.size(metric), self.joint_extent.unwrap_or(self.schema.extent));

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use tile::Intact;
 
 pub(crate) use self::centre::Directions;
-use self::kinds::Kinds;
+pub(crate) use self::kinds::Kinds;
 use self::labels::labelled;
 pub(crate) use self::labels::{FirstUse, Labels, labelled_among};
 use self::metric::Extent;

@@ -1,5 +1,5 @@
 //! Finding the rows that were measured at one place. A *station* is all the rows with one site, time and replicate,
-//! and with one label if they have random effects by label.
+//! with one kind, and with one label if they have random effects by label.
 
 use std::collections::HashSet;
 
@@ -47,7 +47,13 @@ impl Sites {
 
     /// The earliest site that is the same as an earlier one, after that one. Only those without known noise count.
     pub fn first_repeat(&self) -> Option<[usize; 2]> {
-        let exact = (0..self.len()).filter(|&row| self.noise().is_none_or(|noise| noise[row] == 0.0));
+        self.first_repeat_among(|_| true)
+    }
+
+    /// The same among the sites of the [kinds](Self::kind) that `count`.
+    pub fn first_repeat_among(&self, count: impl Fn(usize) -> bool) -> Option<[usize; 2]> {
+        let is_exact = |row: usize| self.noise().is_none_or(|noise| noise[row] == 0.0);
+        let exact = (0..self.len()).filter(|&row| is_exact(row) && count(self.kind(row)));
         let key = |row| self.placed(row).map(|it| [it.hi, it.lo].map(bits));
         let mut rows: Vec<_> = exact.map(|row| (hash(self.point(row).map(bits).into_iter()), row)).collect();
         rows.sort_unstable_by_key(|row| row.0);
@@ -67,8 +73,8 @@ impl MarkedSites {
     pub fn first_repeats(&self) -> Vec<u32> {
         let key = |row: u32| {
             let time = self.times.iter().map(move |times| bits(times[row as usize]));
-            let labels =
-                self.replicates.iter().chain(&self.groups).map(move |all| u64::from(all[row as usize]));
+            let labels = [&self.replicates, &self.groups, &self.kinds].into_iter().flatten();
+            let labels = labels.map(move |all| u64::from(all[row as usize]));
             self.sites.coordinates(row as usize).map(bits).chain(time).chain(labels)
         };
         let mut rows: Vec<_> = (0..self.sites.len() as u32).map(|row| (hash(key(row)), row)).collect();

@@ -46,13 +46,15 @@ impl Spread {
         }
     }
 
-    /// Some of the rows. They are placed where they would be among all, but their blur says nothing.
-    pub fn marked(&self, sites: Sites, numbers: [Option<Vec<u32>>; 2], marks: &Marks) -> MarkedSites {
-        let [replicates, groups] = numbers.map(|all| all.map(Paged::from));
+    /// Some of the rows. They are placed where they would be among all, but their blur says nothing. Their
+    /// kinds only tell their stations apart.
+    pub fn marked(&self, sites: Sites, numbers: [Option<Vec<u32>>; 3], marks: &Marks) -> MarkedSites {
+        let [replicates, groups, kinds] = numbers.map(|all| all.map(Paged::from));
         MarkedSites {
             sites,
             replicates,
             groups,
+            kinds,
             ..self.stand_in(marks, f64::INFINITY, Default::default(), &[])
         }
     }

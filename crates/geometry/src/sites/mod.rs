@@ -24,6 +24,9 @@ use crate::paged::CHUNK;
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
 
+/// A site as it travels without its dataset: its [parts](Sites::parts), the noise that is its own, and its kind.
+pub type Detached = [f64; PARTS + 2];
+
 /// Stands in for a part that no site uses.
 static ZEROS: [f64; CHUNK] = [0.0; CHUNK];
 
@@ -43,6 +46,8 @@ pub struct Sites {
     /// Only sites with both a height and a time have a fourth coordinate.
     fourth: Option<Paged<Twofold>>,
     noise: Option<Paged<f64>>,
+    /// Only if they were placed for a model with several nuggets.
+    kinds: Option<Paged<u8>>,
     /// Only if each site stands for the mean of some rows.
     stations: Option<Paged<u32>>,
     /// See [`Self::with_station_noise`].
@@ -107,6 +112,7 @@ impl Sites {
                 .zip(new.degrees())
                 .map(|(a, b)| a.iter().chain(b.iter()).copied().collect()),
             noise: self.noise().map(|noise| noise.iter().copied().chain(zeros()).collect()),
+            kinds: self.kinds.as_ref().map(|all| all.iter().copied().chain(zeros().map(|_| 0)).collect()),
             is_from_surface: self.is_from_surface,
             ..Self::from_placed(placed, new.blur)
         }
@@ -126,12 +132,18 @@ impl Sites {
         used.chain(self.degrees.iter().map(Paged::heap_bytes)).sum::<usize>()
             + of(&self.fourth)
             + of(&self.noise)
+            + of(&self.kinds)
             + of(&self.stations)
     }
 
     /// The same sites with this [known noise](Self::noise).
     pub fn with_noise(self, noise: Option<Vec<f64>>) -> Self {
         Self { noise: noise.map(Paged::from), ..self }
+    }
+
+    /// The same sites with these [kinds](Self::kind).
+    pub(crate) fn with_kinds(self, kinds: Option<Paged<u8>>) -> Self {
+        Self { kinds, ..self }
     }
 
     /// The same sites as [stations](Self::station), numbered in their order, and without known noise.
@@ -178,6 +190,7 @@ impl Sites {
             degrees: None,
             fourth: None,
             noise: None,
+            kinds: None,
             stations: None,
             station_noise: None,
             is_from_surface: false,
@@ -279,6 +292,12 @@ impl Sites {
         self.noise.as_ref()
     }
 
+    /// The place of a site's nugget among those of the model that it was placed for.
+    #[inline]
+    pub fn kind(&self, index: usize) -> usize {
+        self.kinds.as_ref().map_or(0, |all| all[index].into())
+    }
+
     /// The number of the station that a site stands for, if the sites are the means of repeated rows. The noise of such a
     /// mean depends on the model, so the sites do not hold it.
     #[inline]
@@ -305,7 +324,7 @@ impl Sites {
 
     /// Whether their noise may differ from the nugget.
     pub fn has_own_noise(&self) -> bool {
-        self.noise.is_some() || self.stations.is_some()
+        self.noise.is_some() || self.kinds.is_some() || self.stations.is_some()
     }
 
     /// What placing the sites has done to their distances.
@@ -340,6 +359,7 @@ impl Sites {
             degrees: self.degrees().map(|all| indices.iter().map(|&index| all[index as usize]).collect()),
             fourth: self.fourth.as_ref().map(|all| selected(all, indices).into()),
             noise: self.noise().map(|all| selected(all, indices).into()),
+            kinds: self.kinds.as_ref().map(|all| selected(all, indices).into()),
             stations: self.stations.as_ref().map(|all| selected(all, indices).into()),
             station_noise: self.station_noise.as_ref().map(|all| selected(all, indices).into()),
             is_from_surface: self.is_from_surface,
@@ -420,6 +440,7 @@ impl Intact for Sites {
             && self.degrees.is_intact()
             && self.fourth.is_intact()
             && self.noise.is_intact()
+            && self.kinds.is_intact()
             && self.stations.is_intact()
             && self.station_noise.is_intact()
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Blur, Outline, PARTS, Sites, Stack};
+use super::{Blur, Detached, Outline, PARTS, Sites, Stack};
 use crate::Paged;
 
 impl Sites {
@@ -45,14 +45,16 @@ impl Sites {
         sites
             .once_placed((all[0].blur, all[0].stack), all[0].is_from_surface)
             .with_noise_in_pages(join(all, Self::noise), join(all, |it| it.stations.as_ref()))
+            .with_kinds(join(all, |it| it.kinds.as_ref()))
     }
 
-    /// Others that were placed as these were. Each comes as its [parts](Self::parts), and then the noise that is its own.
-    pub fn others(&self, all: &[[f64; PARTS + 1]]) -> Self {
+    /// Others that were placed as these were.
+    pub fn others(&self, all: &[Detached]) -> Self {
         let column = |nth: usize| all.iter().map(move |site| site[nth]);
         let sites = Self::of_columns((0..PARTS).map(|part| column(part).collect()).collect(), None);
         Self {
             noise: self.noise.as_ref().map(|_| column(PARTS).collect()),
+            kinds: self.kinds.as_ref().map(|_| column(PARTS + 1).map(|kind| kind as u8).collect()),
             stations: self.stations.as_ref().map(|_| (0..all.len() as u32).collect()),
             station_noise: self
                 .stations
@@ -77,14 +79,14 @@ impl Sites {
 impl Serialize for Sites {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         assert!(self.fourth.is_none() && self.station_noise.is_none());
-        let marks = (&self.noise, &self.stations, self.blur, self.stack);
+        let marks = (&self.noise, &self.kinds, &self.stations, self.blur, self.stack);
         (&self.parts[..self.parts_used], &self.degrees, marks).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sites {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (used, degrees, (noise, stations, blur, stack)) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { noise, stations, blur, stack, ..Self::of_columns(used, degrees) })
+        let (used, degrees, (noise, kinds, stations, blur, stack)) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { noise, kinds, stations, blur, stack, ..Self::of_columns(used, degrees) })
     }
 }

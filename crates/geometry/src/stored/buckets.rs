@@ -9,7 +9,7 @@ use tile::{Intact, Sealed};
 use super::slices::{Dealt, Numbered, Overview, Place, Slice, places};
 use super::{Home, Life, Recipe, Record, Rows, Store, require};
 use crate::sites::{Outline, Slab, Stack};
-use crate::{Blur, Bounds, EARTH_RADIUS_KM};
+use crate::{Blur, Bounds, EARTH_RADIUS_KM, MOST_KINDS, Metric};
 
 /// Its page has its rows, placed, and merged into stations.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,18 +36,19 @@ pub(super) struct Findings {
     pub separation: f64,
     /// See [`Sites::first_repeat`](crate::Sites::first_repeat).
     pub repeat: Option<[usize; 2]>,
-    /// The least known noise of a row that is not the first of its station.
-    pub second_least: f64,
+    /// For each kind, the least known noise of a row that is not the first of its station.
+    pub second_least: [f64; MOST_KINDS],
 }
 
 impl Findings {
-    const NONE: Self = Self { separation: f64::INFINITY, repeat: None, second_least: f64::INFINITY };
+    const NONE: Self =
+        Self { separation: f64::INFINITY, repeat: None, second_least: [f64::INFINITY; MOST_KINDS] };
 
     fn joined(self, other: Self) -> Self {
         Self {
             separation: self.separation.min(other.separation),
             repeat: self.repeat.into_iter().chain(other.repeat).min_by_key(|rows| rows[1]),
-            second_least: self.second_least.min(other.second_least),
+            second_least: std::array::from_fn(|kind| self.second_least[kind].min(other.second_least[kind])),
         }
     }
 }
@@ -76,13 +77,14 @@ impl Record for Bucket {
             Bounds::of(places(&given)).corners(),
             spread.marked(given.given_sites(), given.labels(), &recipe.marks),
         );
-        let placed = marked.place(&recipe.metric).expect("the metric has been accepted");
+        let placed =
+            marked.place(&Metric { nuggets: 1, ..recipe.metric }).expect("the metric has been accepted");
         if recipe.moves_sites() {
             given.change(|rows| rows.move_to(&placed));
         }
         let (first, mut findings) = (marked.first_repeats(), Findings::NONE);
         let rows = merged(&given, &first, &mut findings.second_least);
-        if rows.sites() < rows.count() || recipe.marks.effects.is_some() {
+        if rows.sites() < rows.count() || recipe.marks.effects.is_some() || recipe.metric.nuggets > 1 {
             let in_file = given.in_file();
             findings.repeat = placed.first_repeat().map(|rows| rows.map(|row| in_file[row] as usize));
         }
@@ -100,17 +102,18 @@ impl Record for Bucket {
 }
 
 /// The rows by station, given the `first` row of each one's.
-fn merged(given: &Rows, first: &[u32], second_least: &mut f64) -> Rows {
+fn merged(given: &Rows, first: &[u32], second_least: &mut [f64; MOST_KINDS]) -> Rows {
     if first.iter().copied().eq(0..first.len() as u32) {
         return given.clone();
     }
-    let (mut rows, known) = (Rows::new(given.layout, first.len()), given.noise());
+    let (mut rows, known, kinds) = (Rows::new(given.layout, first.len()), given.noise(), given.kinds());
     let noise = |row: usize| known.as_ref().map_or(0.0, |known| known[row].abs());
     let order = (0..first.len()).sorted_by_key(|&row| (first[row], noise(row).to_bits())).collect_vec();
     for station in order.chunk_by(|&a, &b| first[a] == first[b]) {
         station.iter().for_each(|&row| rows.numbers.extend(given.numbers_of(row..row + 1)));
         rows.ends.push(rows.count() as u32);
-        *second_least = station.get(1).map_or(*second_least, |&row| second_least.min(noise(row)));
+        let least = &mut second_least[usize::from(kinds[station[0]])];
+        *least = station.get(1).map_or(*least, |&row| least.min(noise(row)));
     }
     rows
 }
@@ -141,7 +144,7 @@ pub(super) struct Share {
 
 impl Census {
     fn take(store: &Arc<Store>) -> Result<Counted, String> {
-        let (recipe, whole, Numbered { labels, levels }) =
+        let (recipe, whole, Numbered { labels, levels, .. }) =
             (&store.recipe, store.summary(&Overview)?, Numbered::of(store)?);
         // Otherwise the first bucket would have the slices dealt, on one thread.
         store.summaries(Slice::all(store).into_iter().map(Dealt));

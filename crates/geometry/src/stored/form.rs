@@ -13,7 +13,7 @@ use super::slices::{Numbered, Overview};
 use super::{CHUNK, Home, Life, Record, Rows, Store, require};
 use crate::order::Site;
 use crate::sites::{Outline, Stack};
-use crate::{Blur, Bounds, Dataset, Hierarchy, PARTS, Paged, Sites};
+use crate::{Blur, Bounds, Dataset, Hierarchy, MOST_KINDS, PARTS, Paged, Sites};
 
 /// Its pages are its chunks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -247,8 +247,8 @@ impl Form {
         self.findings.repeat
     }
 
-    /// The least known noise of a row that is not the first of its station.
-    pub fn second_least_noise(&self) -> f64 {
+    /// For each kind, the least known noise of a row that is not the first of its station.
+    pub fn second_least_noise(&self) -> [f64; MOST_KINDS] {
         self.findings.second_least
     }
 
@@ -307,7 +307,7 @@ impl Form {
     pub fn dataset(&self) -> Dataset {
         let (recipe, numbered) = (&self.store.recipe, Numbered::of(&self.store).expect("it has been opened"));
         let placement = (recipe.moves_sites() || self.effects > 0).then(|| {
-            let (Numbered { labels, levels }, spread) = (numbered, Overview::of(&self.store).spread);
+            let (Numbered { labels, levels, .. }, spread) = (numbered, Overview::of(&self.store).spread);
             (
                 Arc::new(spread.stand_in(&recipe.marks, self.findings.separation, labels, &levels)),
                 recipe.metric,
@@ -325,6 +325,8 @@ impl Form {
             has_degrees.then(|| self.along_sites(count, Rows::degrees)),
             self.outline.clone(),
         );
+        let has_kinds = self.store.recipe.metric.nuggets > 1;
+        let sites = sites.with_kinds(has_kinds.then(|| self.along_sites(count, Rows::kinds)));
         let (last, has_noise) = (self.sites - 1, self.store.recipe.marks.noise.is_some() && !self.is_merged);
         let numbers = move |sites: Range<usize>| sites.map(|site| site.min(last) as u32).collect();
         sites.once_placed(self.placed.unwrap_or_default(), self.axes.len() == 2).with_noise_in_pages(

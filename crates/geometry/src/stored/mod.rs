@@ -39,9 +39,9 @@ pub const FEWEST_STORED: usize = 80_000;
 pub struct Recipe {
     /// The further columns that its rows have.
     pub covariates: Vec<String>,
-    /// Rows with kinds cannot be stored.
+    /// The columns of its noise and its labels.
     pub marks: Marks,
-    /// Nor can rows with times.
+    /// Rows with times cannot be stored.
     pub metric: Metric,
     /// Rows are merged if their stations are at most this share of them.
     pub most_stations: f64,

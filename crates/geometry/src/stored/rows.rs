@@ -20,8 +20,8 @@ pub(super) struct Layout {
     pub is_geographic: bool,
     covariates: usize,
     has_noise: bool,
-    /// A replicate, and a level of the random effects.
-    has_labels: [bool; 2],
+    /// A replicate, a level of the random effects, and a kind.
+    has_labels: [bool; 3],
 }
 
 impl Layout {
@@ -33,7 +33,7 @@ impl Layout {
             is_geographic,
             covariates: covariates.len(),
             has_noise: marks.noise.is_some(),
-            has_labels: [marks.replicate.is_some(), marks.effects.is_some()],
+            has_labels: [&marks.replicate, &marks.effects, &marks.nugget_by].map(Option::is_some),
         }
     }
 
@@ -43,14 +43,18 @@ impl Layout {
     }
 
     /// The columns of the labels that it has.
-    pub fn labels(self) -> [Option<usize>; 2] {
-        let first = self.covariates().end + usize::from(self.has_noise);
-        [self.has_labels[0].then_some(first), self.has_labels[1].then(|| self.width() - 1)]
+    pub fn labels(self) -> [Option<usize>; 3] {
+        std::array::from_fn(|nth| self.has_labels[nth].then(|| self.after_labels(nth)))
     }
 
     pub fn width(self) -> usize {
-        let [replicate, level] = self.has_labels.map(usize::from);
-        self.covariates().end + usize::from(self.has_noise) + replicate + level
+        self.after_labels(self.has_labels.len())
+    }
+
+    /// The column that follows those of the first so many labels.
+    fn after_labels(self, count: usize) -> usize {
+        let labels = self.has_labels[..count].iter().filter(|&&has| has).count();
+        self.covariates().end + usize::from(self.has_noise) + labels
     }
 }
 
@@ -110,8 +114,15 @@ impl Rows {
         self.layout.has_noise.then(|| self.column(self.layout.covariates().end))
     }
 
-    /// The replicate of each, and its level of the random effects.
-    pub fn labels(&self) -> [Option<Vec<u32>>; 2] {
+    /// The [kind](Sites::kind) of each site. All the rows of a station have one.
+    pub fn kinds(&self) -> Vec<u8> {
+        let (width, column) = (self.layout.width(), self.layout.labels()[2]);
+        let kind = |site| column.map_or(0, |it| self.numbers[self.of_site(site).start * width + it] as u8);
+        (0..self.sites()).map(kind).collect()
+    }
+
+    /// The replicate of each row, its level of the random effects, and its kind.
+    pub fn labels(&self) -> [Option<Vec<u32>>; 3] {
         self.layout.labels().map(|column| column.map(|it| self.each().map(|row| row[it] as u32).collect()))
     }
 

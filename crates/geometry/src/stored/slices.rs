@@ -12,7 +12,7 @@ use super::{Home, Life, Recipe, Record, Rows, Store, require};
 use crate::dataset::measurements_among;
 use crate::hashing::hash;
 use crate::input::{find, header, is_sampled, measurement, typed, variance};
-use crate::marks::{FirstUse, Labels, Spread, labelled_among};
+use crate::marks::{FirstUse, Kinds, Labels, Spread, labelled_among};
 use crate::sites::sphere;
 use crate::{Bounds, DataError, Numbering, Source, Table};
 
@@ -60,8 +60,8 @@ pub(super) struct Read {
     /// The hashes of those of its sites whose hashes are small.
     hashes: Vec<u64>,
     tally: u64,
-    /// Of its replicates and of its groups, by their numbers.
-    labels: [Vec<FirstUse>; 2],
+    /// Of its replicates, its groups and its kinds, by their numbers.
+    labels: [Vec<FirstUse>; 3],
     /// The replicate and the group of each of its levels.
     levels: Vec<[u32; 2]>,
 }
@@ -118,12 +118,13 @@ impl Slice {
                 self.rows.clone(),
             )
         };
-        let [replicates, groups] = [&marks.replicate, &marks.effects]
+        let [replicates, groups, kinds] = [&marks.replicate, &marks.effects, &marks.nugget_by]
             .map(|name| name.as_ref().map(labelled).transpose().map(Option::unwrap_or_default));
-        let ((replicates, of_replicates), (groups, of_groups)) = (replicates?, groups?);
+        let [(replicates, of_replicates), (groups, of_groups), (kinds, of_kinds)] =
+            [replicates?, groups?, kinds?];
         let pairs =
             groups.iter().enumerate().map(|(row, &group)| [replicates.get(row).map_or(0, |&it| it), group]);
-        relabel(&mut rows, [&replicates, &Numbering::of(pairs.clone()).of_row]);
+        relabel(&mut rows, [&replicates, &Numbering::of(pairs.clone()).of_row, &kinds]);
 
         let thinning = ((self.all / BUCKETS).clamp(IN_BUCKET[0], IN_BUCKET[1]) / SAMPLED) as u64;
         let sample = places(&rows).zip(self.rows.clone()).filter(|it| is_sampled(it.1 + 1, thinning));
@@ -135,14 +136,14 @@ impl Slice {
             sample: sample.map(|it| it.0).collect(),
             tally: rows.tally(),
             levels: pairs.unique().collect(),
-            labels: [of_replicates, of_groups],
+            labels: [of_replicates, of_groups, of_kinds],
         };
         Ok((read, rows))
     }
 }
 
-/// Gives each row its replicate and its level, if it has those.
-fn relabel(rows: &mut Rows, labels: [&[u32]; 2]) {
+/// Gives each row its replicate, its level and its kind, if it has those.
+fn relabel(rows: &mut Rows, labels: [&[u32]; 3]) {
     let width = rows.layout.width();
     for (column, labels) in rows.layout.labels().into_iter().zip(labels) {
         if let Some(column) = column {
@@ -270,12 +271,14 @@ pub(super) struct Numbered {
     pub labels: [Labels; 2],
     /// The replicate and the group of each level.
     pub levels: Vec<[u32; 2]>,
+    /// The labels of the kinds, and the place of each one's nugget.
+    kinds: (Labels, Vec<u8>),
 }
 
 impl Numbered {
     pub fn of(store: &Arc<Store>) -> Result<Self, String> {
         let marks = &store.recipe.marks;
-        if marks.replicate.is_some() || marks.effects.is_some() {
+        if marks.replicate.is_some() || marks.effects.is_some() || marks.nugget_by.is_some() {
             store.summary(&Labelling)
         } else {
             Ok(Self::default())
@@ -305,11 +308,18 @@ impl Record for Labelling {
     fn make(&self, store: &Arc<Store>) -> (Self::Summary, Vec<()>) {
         let number = |reads: Vec<Read>| {
             let (mut numbered, marks) = (Numbered::default(), &store.recipe.marks);
-            for (nth, name) in [&marks.replicate, &marks.effects].into_iter().enumerate() {
+            for (nth, name) in [&marks.replicate, &marks.effects, &marks.nugget_by].into_iter().enumerate() {
                 if let Some(name) = name.as_ref().filter(|_| marks.checks_labels) {
                     FirstUse::check(reads.iter().flat_map(|it| &it.labels[nth]), name)
                         .map_err(|it| it.to_string())?;
                 }
+            }
+            if let Some(column) = &marks.nugget_by {
+                let (labels, places) = &mut numbered.kinds;
+                reads.iter().for_each(|read| drop(labels.numbers_of(&read.labels[2])));
+                let among =
+                    |kinds: Kinds| kinds.places(store.recipe.metric.nuggets, column).map(<[u8]>::to_vec);
+                *places = Kinds::of(labels, column).and_then(among).map_err(|it| it.to_string())?;
             }
             let levels = reads.iter().flat_map(|read| numbered.translate(read).1).unique().collect();
             Ok(Numbered { levels, ..numbered })
@@ -336,14 +346,17 @@ impl Record for Dealt {
             (Overview::of(store), Numbered::of(store).expect("the labels have been accepted"));
         let read = store.summary(&self.0);
         require(read.is_ok());
-        let (replicates, levels) = numbered.translate(&read.expect("it has just been looked at"));
+        let read = read.expect("it has just been looked at");
+        let ((replicates, levels), (labels, nuggets)) = (numbered.translate(&read), &mut numbered.kinds);
+        let kinds =
+            labels.numbers_of(&read.labels[2]).iter().map(|&it| nuggets[it as usize].into()).collect();
         let numbers: HashMap<_, _> = numbered.levels.iter().zip(0..).collect();
         let (mut rows, tables) =
-            (store.page(&self.0, 0), [replicates, levels.iter().map(|it| numbers[it]).collect()]);
+            (store.page(&self.0, 0), [replicates, levels.iter().map(|it| numbers[it]).collect(), kinds]);
         let own = rows.labels();
-        let [replicates, levels] =
-            [0, 1].map(|nth| own[nth].iter().flatten().map(|&it| tables[nth][it as usize]).collect_vec());
-        relabel(&mut rows, [&replicates, &levels]);
+        let [replicates, levels, kinds] =
+            [0, 1, 2].map(|nth| own[nth].iter().flatten().map(|&it| tables[nth][it as usize]).collect_vec());
+        relabel(&mut rows, [&replicates, &levels, &kinds]);
         let mut pages = vec![Rows::new(rows.layout, 0); whole.buckets];
         places(&rows)
             .zip(rows.each())

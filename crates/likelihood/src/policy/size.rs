@@ -1,7 +1,7 @@
 //! How large a problem is, which can differ from its number of rows, and the attempts that only count that.
 
 use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError};
-use geometry::Census;
+use geometry::{Census, Marks};
 use method::{Budget, PanelSize};
 use problem::Problem;
 use problem::request::{Method, Places, Request};
@@ -15,7 +15,7 @@ use super::{Attempt, Refusal};
 pub(crate) struct Size {
     /// How many stations the rows make, if they are known to be merged.
     pub stations: Option<usize>,
-    /// The fewest that they may make, if that depends on their times or replicates and is not known.
+    /// The fewest that they may make, if that depends on their times or labels and is not known.
     pub fewest_stations: Option<usize>,
     /// How many levels its random effects have, once they are counted.
     pub levels: usize,
@@ -46,7 +46,8 @@ impl Attempt {
         }
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
-        let has_labels = request.marks.replicate.is_some() || request.marks.effects.is_some();
+        let Marks { replicate, effects, nugget_by, .. } = &request.marks;
+        let has_labels = replicate.is_some() || effects.is_some() || nugget_by.is_some();
         let goes_by_site = !has_labels && !request.model.has_time();
         let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
         let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
@@ -94,8 +95,8 @@ impl Attempt {
         let stations = merged.map_err(|why| Refusal::Input(why.to_string()))?.map(|it| it.dataset().len());
         next.size.stations = stations.or(problem.stations().map(|stored| stored.count()));
         // Rows that make the matrix singular are left unmerged. Their number must not hide the reason.
-        if next.size.stations.is_none() && self.request.model.nugget() == 0.0 {
-            super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem))?;
+        if next.size.stations.is_none() && self.request.model.nugget_range()[0] == 0.0 {
+            super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem), &self.request.model)?;
         }
         let levels = self.request.model.effect_variance().map(|_| problem.levels(&self.request.marks));
         next.size.levels = levels.transpose().map_err(MeanError::Data)?.map_or(0, |it| it.0);

@@ -86,7 +86,7 @@ impl Attempt {
             && (request.method, request.product, request.tile, request.trace) == (None, None, None, false);
         let has_plain_rows = (self.size.stations, self.size.fewest_stations, self.size.only_counts)
             == (None, None, false)
-            && (model.nugget() > 0.0 || marks.noise.is_some())
+            && (model.nugget_range()[0] > 0.0 || marks.noise.is_some())
             && marks.replicate.is_none()
             && !model.has_time();
         let is_large =

@@ -12,25 +12,28 @@ use crate::common::{Trial, far_field, multiscale};
 use crate::members::Members;
 use crate::{assert_agree, whole};
 
-const MODELS: [&str; 5] = [
+const MODELS: [&str; 7] = [
     "noise flagged",
     "anisotropic sphere replicate",
     "stations logs",
     "stations noise effects",
     "replicate effects",
+    "kinds",
+    "stations kinds noise logs",
 ];
 
 fn case(features: &str, sites: usize) -> (String, Request) {
     let (has, mut rng) = (|feature| features.contains(feature), ChaCha8Rng::seed_from_u64(1));
     let mut csv =
-        String::from(if has("sphere") { "lon,lat" } else { "x,y" }) + ",value,height,noise,day,group\n";
+        String::from(if has("sphere") { "lon,lat" } else { "x,y" }) + ",value,height,noise,day,kind,group\n";
     let places = Vec::from_iter((0..sites).map(|_| rng.random::<[f64; 2]>()));
     for row in 0..if has("stations") { 2 * sites } else { sites } {
         let site = if row < sites { row } else { rng.random_range(0..sites) };
         let ([x, y], [error, height, noise]) = (places[site], rng.random::<[f64; 3]>());
         let wild = if has("flagged") && row % 500 == 0 { 1e6 } else { 1.0 };
         let value = 4.0 + (9.0 * x).sin() * (5.0 * y).cos() + height + error * wild;
-        csv += &format!("{x},{y},{value},{height},{},{},{}\n", 0.1 * noise * wild * wild, site % 2, site % 3);
+        let (noise, kind) = (0.1 * noise * wild * wild, if row % 7 == 3 { "cheap" } else { "reference" });
+        csv += &format!("{x},{y},{value},{height},{noise},{},{kind},{}\n", site % 2, site % 3);
     }
     let mut model = Model::named(if has("anisotropic") { "matern,anisotropic" } else { "matern" }).unwrap();
     model = model.with("variance", 1.0).with("smoothness", 0.7).with("nugget", 0.05);
@@ -41,11 +44,21 @@ fn case(features: &str, sites: usize) -> (String, Request) {
     if has("effects") {
         model = model.with_effects().with("effect_variance", 0.2);
     }
+    if has("kinds") {
+        model = model.with_kinds(2).unwrap().with("nugget2", 0.4);
+    }
     let column = |feature, name: &str| has(feature).then(|| name.into());
     let (noise, replicate, effects) =
         (column("noise", "noise"), column("replicate", "day"), column("effects", "group"));
     let request = Request {
-        marks: Marks { noise, replicate, effects, checks_labels: true, ..Marks::default() },
+        marks: Marks {
+            noise,
+            replicate,
+            effects,
+            nugget_by: column("kinds", "kind"),
+            checks_labels: true,
+            ..Marks::default()
+        },
         mean: Mean { intercept: true, covariates: vec!["height".into()] },
         restricted: true,
         ..far_field(model.transformed(has("logs").then_some(Transformation::Log)))
@@ -106,15 +119,15 @@ fn refusals_name_the_same_rows() {
     let (csv, request) = case("noise replicate logs", 9_000);
     let request = Request { model: request.model.with("nugget", 0.0), ..request };
     for last in [
-        "2,2,1,high,0,0,0",
-        "2,2,1,1,-1,0,0",
-        "2,2,1,1,0,01,0",
-        "2,2,1,1,0,,0",
-        "2,2,-9,1,0,0,0",
-        "3,3,1,1,0,0,1",
+        "2,2,1,high,0,0,cheap,0",
+        "2,2,1,1,-1,0,cheap,0",
+        "2,2,1,1,0,01,cheap,0",
+        "2,2,1,1,0,,cheap,0",
+        "2,2,-9,1,0,0,cheap,0",
+        "3,3,1,1,0,0,cheap,1",
     ] {
         let (csv, attempt) =
-            (csv.replacen('\n', "\n3,3,1,1,0,0,0\n", 1) + last, multiscale(request.clone(), 4, 64));
+            (csv.replacen('\n', "\n3,3,1,1,0,0,cheap,0\n", 1) + last, multiscale(request.clone(), 4, 64));
         let refusal = |problem| match Trial::on(1).run(&problem, attempt.clone(), ()) {
             Ok((Verdict::Refused(why), _)) => why.to_string(),
             other => other.map(drop).unwrap_err(),

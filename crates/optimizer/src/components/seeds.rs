@@ -63,7 +63,8 @@ pub fn smoothest(base: Model, space: &dyn Freedom) -> Option<Model> {
 /// For each field and each of a few shapes, a ladder of its ranges with a choice of variances.
 pub fn fields(base: Model, space: &dyn Freedom, scales: &Scales) -> Vec<Ladder> {
     let (total, nugget) = (scales.mean_square * space.stretch(&base), base.nugget());
-    let (suffixes, splits) = if base.fields().count() > 1 {
+    let has_two = base.fields().count() > 1;
+    let (suffixes, splits) = if has_two {
         let taken = SECOND_SPLITS.0.map(|share| (share * nugget, (1.0 - share) * nugget));
         let added = SECOND_SPLITS.1.map(|share| (share * total, nugget));
         (vec!["", "2"], [taken, added].concat().into_iter().filter(|it| it.0 > 0.0).collect_vec())
@@ -73,7 +74,11 @@ pub fn fields(base: Model, space: &dyn Freedom, scales: &Scales) -> Vec<Ladder> 
     let ladder = |(suffix, shape): (&str, f64)| {
         let rung = |distance| {
             let model = reaching(space.holding(&shaped(base, suffix, shape)), suffix, distance);
-            let split = |&(own, nugget)| model.with(&format!("variance{suffix}"), own).with("nugget", nugget);
+            let split = |&(own, nugget)| {
+                let model = model.with(&format!("variance{suffix}"), own);
+                // A second field takes its share of the first nugget. One field is tried beside equal nuggets.
+                if has_two { model.with("nugget", nugget) } else { model.with_every_nugget(nugget) }
+            };
             splits.iter().map(split).collect()
         };
         rungs(scales.spacing, scales.diameter).into_iter().map(rung).collect()

@@ -177,10 +177,11 @@ impl Prepared {
         let scale = scale_for(model);
         let covariance = Covariance::scaled(model, scale * scale);
         let (variance, nugget) = (covariance.model().variance(), covariance.model().nugget());
-        let is_plain = !model.has(Extension::Nested) && rows.marked.sites().noise().is_none();
+        let is_plain =
+            !model.has(Extension::Nested) && rows.marked.sites().noise().is_none() && model.kinds() == 1;
         let derivative = |&index: &usize| match model.role(index) {
-            Role::Nugget => Derivative::Combined([0.0, 1.0]),
-            Role::Shift | Role::Effect => Derivative::Combined([1.0, 0.0]),
+            Role::Nugget if model.kinds() == 1 => Derivative::Combined([0.0, 1.0]),
+            Role::Shift | Role::Effect if model.kind_of(index).is_none() => Derivative::Combined([1.0, 0.0]),
             // The difference cancels if the field is faint.
             Role::Variance if is_plain && variance > 1e-3 * nugget => {
                 Derivative::Combined([1.0 / variance, -nugget / variance])
@@ -222,7 +223,10 @@ pub fn are_proportional(a: &Model, b: &Model) -> bool {
 
 /// A power of two for the values, which brings the model's variance within 1e20 of one. Tiles drop numbers below 5e-91.
 pub fn scale_for(model: &Model) -> f64 {
-    libm::scalbn(1.0, -64 * (libm::ilogb(model.sill() + model.nugget()).saturating_add(64).div_euclid(128)))
+    libm::scalbn(
+        1.0,
+        -64 * (libm::ilogb(model.sill() + model.nugget_range()[1]).saturating_add(64).div_euclid(128)),
+    )
 }
 
 impl Term {

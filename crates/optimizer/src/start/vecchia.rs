@@ -7,7 +7,7 @@ use std::f64::consts::TAU;
 use std::sync::Arc;
 
 use api::{Code, Error};
-use covariance::{Model, Role, SmallFactor};
+use covariance::{Model, SmallFactor};
 use geometry::Metric;
 use itertools::Itertools;
 use likelihood::{Gradient, ShiftSums};
@@ -172,7 +172,7 @@ impl Vecchia {
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         let integrated = |total: Sums| {
             let Some(variance) = model.effect_variance() else { return Some(total) };
-            let place = self.wanted.parameters.iter().position(|&index| model.role(index) == Role::Effect);
+            let place = self.wanted.parameters.iter().position(|&index| model.is_of_effects(index));
             super::effects::integrated(total, self.rows.levels.count, variance * scale * scale, place)
         };
         let Sums { mut logdet, gram: products, derivatives, information, jacobian, .. } =
@@ -207,7 +207,7 @@ impl Vecchia {
             let z = Vec::from_iter(direction(width - 1).into_iter().map(|weight| weight * quadratic.sqrt()));
             let both =
                 |form: &[f64]| [between(&z, form, &z), between(&t, form, &z).midpoint(between(&z, form, &t))];
-            let effects = self.wanted.parameters.iter().position(|&index| model.role(index) == Role::Effect);
+            let effects = self.wanted.parameters.iter().position(|&index| model.is_of_effects(index));
             let sums = ShiftSums {
                 effects: effects.zip(model.scaled(scale * scale).effect_variance()),
                 gap: logs.gap(),

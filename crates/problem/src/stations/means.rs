@@ -7,10 +7,19 @@ use tile::Twofold;
 
 use super::run::Run;
 
-/// The means of a run of stations at one nugget, in the data's own units. Every number has the same bits on every CPU.
+/// What the means take from a model.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Noises {
+    /// One for each kind.
+    pub nuggets: Vec<f64>,
+    /// See [`DataRounding`]. It is infinite for means that serve for any multiple of the nugget.
+    pub most_noise: f64,
+}
+
+/// The means of a run of stations under one model, in the data's own units. Every number has the same bits on every CPU.
 #[derive(Clone, Serialize)]
 pub(super) struct Means {
-    /// For each station, the noise of its mean and the derivative of that by the nugget.
+    /// For each station, the noise of its mean and the derivative of that by its nugget.
     pub noise: Vec<[f64; 2]>,
     /// The means, by vector and station.
     pub vectors: Vec<Vec<f64>>,
@@ -27,22 +36,25 @@ pub(super) struct Means {
 /// Those over some stations.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sums {
-    pub nugget: f64,
     /// A variance in the data's units, which keeps cubes of precisions within range.
     pub reference: f64,
     pub noise: NoiseSample,
     pub rounding: DataRounding,
     pub within: Within,
-    pub by_nugget: ByNugget,
+    /// For each kind.
+    pub by_nugget: Vec<ByNugget>,
 }
 
 impl Sums {
     pub fn joined(mut self, other: Self) -> Self {
-        let (own, its) = (&mut self.by_nugget, other.by_nugget);
-        let sums =
-            [&mut own.trace, &mut own.squared_norm].into_iter().chain(&mut own.forms).chain(&mut own.cubes);
-        let terms = [its.trace, its.squared_norm].into_iter().chain(its.forms).chain(its.cubes);
-        sums.zip(terms).for_each(|(sum, term)| *sum += term);
+        for (own, its) in self.by_nugget.iter_mut().zip(other.by_nugget) {
+            let sums = [&mut own.trace, &mut own.squared_norm]
+                .into_iter()
+                .chain(&mut own.forms)
+                .chain(&mut own.cubes);
+            let terms = [its.trace, its.squared_norm].into_iter().chain(its.forms).chain(its.cubes);
+            sums.zip(terms).for_each(|(sum, term)| *sum += term);
+        }
         Self {
             noise: self.noise.joined(other.noise),
             rounding: self.rounding.joined(other.rounding),
@@ -52,7 +64,7 @@ impl Sums {
     }
 }
 
-/// What the deviations add to the derivative by the nugget. `Pi` is their precision matrix.
+/// What the deviations of one kind add to the derivative by its nugget. `Pi` is their precision matrix.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ByNugget {
     /// `tr Pi`.
@@ -99,25 +111,28 @@ impl Gram {
 }
 
 impl Means {
-    /// The `stations` are those from the `first` on, among so many in `all`. See [`DataRounding`] for `most_noise`.
+    /// The `stations` are those from the `first` on, among so many in `all`.
     pub fn new(
         stations: &Run,
         [first, all]: [usize; 2],
         design: &Design,
-        [nugget, most_noise]: [f64; 2],
+        &Noises { ref nuggets, most_noise }: &Noises,
     ) -> Self {
         let (data, has_known) = (design.vectors().len(), stations.known.is_some());
-        let (mut within, mut by_nugget) =
-            (Within::new(stations.rows.len() - stations.count(), data), ByNugget::default());
+        let (mut within, mut gram) =
+            (Within::new(stations.rows.len() - stations.count(), data), Gram::new(data));
         let (mut noise, mut couplings, mut rounding) =
             (Vec::new(), Vec::new(), DataRounding::new(data, most_noise));
         let (mut vectors, mut drifts) =
             (vec![Vec::new(); data], vec![Vec::new(); if has_known { data } else { 0 }]);
-        let (mut gram, mut forms, mut cubes) = (Gram::new(data), Gram::new(data), Gram::new(data));
-        let (mut second_drifts, reference) = (drifts.clone(), if has_known { most_noise } else { 1.0 });
+        let mut by_kind =
+            Vec::from_iter(nuggets.iter().map(|_| (ByNugget::default(), Gram::new(data), Gram::new(data))));
+        let (mut second_drifts, reference) =
+            (drifts.clone(), if most_noise.is_finite() { most_noise } else { 1.0 });
         let [mut deviations, mut weighted, mut twice] = [(); 3].map(|()| vec![0.0; data]);
         for station in 0..stations.count() {
-            let (rows, weights) = (stations.rows(station), stations.weights(station, nugget));
+            let (rows, weights) = (stations.rows(station), stations.weights(station, nuggets));
+            let (by_nugget, forms, cubes) = &mut by_kind[usize::from(stations.kinds[station])];
             let entry = |vector: usize, row: usize| design.vectors()[vector][rows[row] as usize];
             let splits = Vec::from_iter((0..data).map(|vector| weights.split(|row| entry(vector, row))));
             noise.push([weights.noise(), weights.slope()]);
@@ -152,10 +167,14 @@ impl Means {
             }
         }
         within.gram = gram.finish();
-        by_nugget.forms = forms.finish().iter().map(|form| form.hi).collect();
-        by_nugget.cubes = cubes.finish().iter().map(|cube| cube.hi).collect();
-        let sample = NoiseSample::of(all, first..first + noise.len(), |station| noise[station - first][0]);
-        let sums = Sums { nugget, reference, noise: sample, rounding, within, by_nugget };
+        let rounded = |sums: Gram| sums.finish().iter().map(|sum| sum.hi).collect();
+        let finished =
+            |(sums, forms, cubes)| ByNugget { forms: rounded(forms), cubes: rounded(cubes), ..sums };
+        let by_nugget = by_kind.into_iter().map(finished).collect();
+        // These noises include their nuggets, so the sample need not tell the kinds apart.
+        let sample =
+            NoiseSample::of(all, first..first + noise.len(), |station| (noise[station - first][0], 0));
+        let sums = Sums { reference, noise: sample, rounding, within, by_nugget };
         Self { noise, vectors, drifts, second_drifts, couplings, sums }
     }
 

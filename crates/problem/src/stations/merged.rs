@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, Dense, Intact, Original, Sealed, Twofold};
 
 use super::Stations;
-use super::means::{ByNugget, Means, Sums};
+use super::means::{ByNugget, Means, Noises, Sums};
 use super::run::Runs;
 use super::weights::Split;
 use crate::stored::Vectors;
@@ -21,23 +21,22 @@ pub(super) struct AllMeans {
     each: Paged<Means>,
     noise: Arc<Paged<[f64; 2]>>,
     sums: Sealed<Sums>,
-    name: Merging,
+    name: Sealed<Merging>,
 }
 
 impl AllMeans {
-    /// `noises` are as [`Means::new`] takes them.
-    pub fn new(runs: &Arc<Runs>, design: &Arc<Design>, noises: [f64; 2]) -> Self {
-        let name = Merging(Vectors::of(design), noises);
+    pub fn new(runs: &Arc<Runs>, design: &Arc<Design>, noises: Noises) -> Self {
+        let name = Merging(Vectors::of(design), noises.clone());
         let Some(form) = &runs.form else {
-            let means = Means::new(&runs.each[0], [0, runs.stations], design, noises);
+            let means = Means::new(&runs.each[0], [0, runs.stations], design, &noises);
             let (noise, sums) = (Arc::new(means.noise.clone().into()), means.sums.clone().into());
-            return Self { each: vec![means].into(), noise, sums, name };
+            return Self { each: vec![means].into(), noise, sums, name: name.into() };
         };
         let each = by_chunk(runs.clone(), design.clone(), noises);
         let own = each.clone();
         let noise =
             Paged::lazy(runs.stations, CHUNK, move |stations| own[stations.start / CHUNK].noise.clone());
-        Self { each, noise: noise.into(), sums: form.survey(name.clone()).into(), name }
+        Self { each, noise: noise.into(), sums: form.survey(name.clone()).into(), name: name.into() }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -45,20 +44,20 @@ impl AllMeans {
     }
 }
 
-fn by_chunk(runs: Arc<Runs>, design: Arc<Design>, noises: [f64; 2]) -> Paged<Means> {
+fn by_chunk(runs: Arc<Runs>, design: Arc<Design>, noises: Noises) -> Paged<Means> {
     Paged::lazy(runs.each.len(), 1, move |Range { start: nth, .. }| {
-        vec![Means::new(&runs.each[nth], [nth * CHUNK, runs.stations], &design, noises)]
+        vec![Means::new(&runs.each[nth], [nth * CHUNK, runs.stations], &design, &noises)]
     })
 }
 
 /// Names the means of a stored form, so that the home of a piece can make them too.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Merging(Vectors, [f64; 2]);
+pub(crate) struct Merging(Vectors, Noises);
 
 impl Merging {
     fn with_means<T>(&self, form: &Form, work: impl FnOnce(&Paged<Means>, &Runs, &Design) -> T) -> T {
         let (runs, design) = (Arc::new(Runs::of_stored(form)), Arc::new(self.0.design(form)));
-        let means = by_chunk(runs.clone(), design.clone(), self.1);
+        let means = by_chunk(runs.clone(), design.clone(), self.1.clone());
         let made = work(&means, &runs, &design);
         require(means.is_intact() && runs.each.is_intact() && design.is_intact());
         made
@@ -125,6 +124,7 @@ impl Intact for Merged {
             && self.means.each.is_intact()
             && self.means.noise.is_intact()
             && self.means.sums.is_intact()
+            && self.means.name.is_intact()
     }
 }
 
@@ -152,12 +152,12 @@ impl Merged {
 
     /// What those noises are like, beside a field with this `sill`.
     pub fn noise_levels(&self, sill: f64) -> NoiseLevels {
-        self.means.sums.noise.levels(sill, |noise| self.factor() * noise)
+        self.means.sums.noise.levels(sill, |noise, _| self.factor() * noise)
     }
 
     /// Some `stations` that lie all over a stored form, without reading their chunks. Nothing unless they are stored.
     pub fn look_up(&self, stations: Vec<u32>) -> Option<Vec<OfStation>> {
-        Some(self.stations.runs.form.as_ref()?.look_up(self.means.name.clone(), stations))
+        Some(self.stations.runs.form.as_ref()?.look_up(Merging::clone(&self.means.name), stations))
     }
 
     /// The rounding of the means.
@@ -184,10 +184,10 @@ impl Merged {
         }
     }
 
-    /// What the rows' deviations from their stations' means add to the derivatives by the nugget.
-    pub fn by_nugget(&self) -> ByNugget {
+    /// What the rows' deviations from their stations' means add to the derivatives by the nugget of one `kind`.
+    pub fn by_nugget(&self, kind: usize) -> ByNugget {
         let (ByNugget { trace, squared_norm, forms, cubes }, factor) =
-            (&self.means.sums.by_nugget, self.factor());
+            (&self.means.sums.by_nugget[kind], self.factor());
         ByNugget {
             trace: trace / factor,
             squared_norm: squared_norm / factor / factor,
@@ -207,22 +207,30 @@ impl Merged {
     /// With known noise the rows' weights change with the nugget. This adds what that does to its derivative and to its
     /// information, from a block of `X` whose first columns are at these `stations`.
     pub fn measure_drift(&self, stations: &[u32], x: &Cast, sums: &mut DerivativeSums) {
-        let (reference, factor) = (self.means.sums.reference, self.factor());
-        let places = stations.iter().map(|&station| self.stations.runs.locate(station as usize));
-        let places = Vec::from_iter(places.map(|(run, station)| (&self.means.each[run], station)));
+        (0..self.means.sums.by_nugget.len()).for_each(|kind| self.measure_drift_of(kind, stations, x, sums));
+    }
+
+    fn measure_drift_of(&self, kind: usize, stations: &[u32], x: &Cast, sums: &mut DerivativeSums) {
+        let (reference, factor, runs) = (self.means.sums.reference, self.factor(), &self.stations.runs);
+        let own = |(run, nth): (usize, usize)| {
+            (usize::from(runs.each[run].kinds[nth]) == kind).then(|| (&self.means.each[run], nth))
+        };
+        let places = Vec::from_iter(stations.iter().map(|&station| own(runs.locate(station as usize))));
         type Entry<'a> = &'a dyn Fn([usize; 2], &Means, usize) -> Option<f64>;
         let mut add = |term, weight, entry: Entry| {
-            let entry =
-                |r, c| places.get(c).and_then(|&(means, nth)| entry([r, c], means, nth)).unwrap_or(0.0);
-            sums.add_form(term, weight, x, Original::from(Dense::from_fn(x.rows(), x.cols(), entry)).whole());
+            let at = |r, c: usize| places.get(c).copied()?.and_then(|(means, nth)| entry([r, c], means, nth));
+            let entries = Dense::from_fn(x.rows(), x.cols(), |r, c| at(r, c).unwrap_or(0.0));
+            sums.add_form(term, weight, x, Original::from(entries).whole());
         };
-        add(Term::Drift, 2.0, &|[r, _], means, nth| {
+        add(Term::Drift(kind), 2.0, &|[r, _], means, nth| {
             Some(means.drifts.get(r)?[nth] * self.scale_of(r) / factor)
         });
-        add(Term::SecondDrift, 1.0, &|[r, _], means, nth| {
+        add(Term::SecondDrift(kind), 1.0, &|[r, _], means, nth| {
             Some(means.second_drifts.get(r)?[nth] * self.scale_of(r) / factor / (factor * reference))
         });
-        add(Term::Coupled, 1.0, &|[r, c], means, nth| Some(means.couplings.get(nth)? / factor * x.get(r, c)));
+        add(Term::Coupled(kind), 1.0, &|[r, c], means, nth| {
+            Some(means.couplings.get(nth)? / factor * x.get(r, c))
+        });
     }
 
     /// What leave-one-out needs to know of each of a station's [rows](Stations::rows).
@@ -230,7 +238,7 @@ impl Merged {
     pub fn members(&self, design: &Design, station: usize) -> Vec<Member> {
         let (run, station) = self.stations.runs.locate(station);
         let run = &self.stations.runs.each[run];
-        let (rows, weights) = (run.rows(station), run.weights(station, self.means.sums.nugget));
+        let (rows, weights) = (run.rows(station), run.weights(station, &self.means.name.1.nuggets));
         let entry = |vector: usize, row: usize| design.vectors()[vector][rows[row] as usize];
         let splits =
             Vec::from_iter((0..design.vectors().len()).map(|vector| weights.split(|row| entry(vector, row))));

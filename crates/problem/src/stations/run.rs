@@ -17,6 +17,8 @@ pub(super) struct Run {
     pub starts: Vec<u32>,
     /// The known noise of those rows, in the same order.
     pub known: Option<Vec<f64>>,
+    /// The kind of each station.
+    pub kinds: Vec<u8>,
 }
 
 impl Run {
@@ -29,14 +31,18 @@ impl Run {
         &self.rows[self.range(station)]
     }
 
-    pub fn weights(&self, station: usize, nugget: f64) -> Weights {
+    pub fn weights(&self, station: usize, nuggets: &[f64]) -> Weights {
+        let nugget = nuggets[usize::from(self.kinds[station])];
         Weights::new(
             self.range(station).map(|at| nugget + self.known.as_ref().map_or(0.0, |known| known[at])),
         )
     }
 
     pub fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.rows) + size_of_val(&*self.starts) + self.known.as_deref().map_or(0, size_of_val)
+        self.kinds.len()
+            + size_of_val(&*self.rows)
+            + size_of_val(&*self.starts)
+            + self.known.as_deref().map_or(0, size_of_val)
     }
 
     fn range(&self, station: usize) -> Range<usize> {
@@ -67,6 +73,7 @@ impl Runs {
                 rows: (rows.start as u32..rows.end as u32).collect(),
                 starts: starts.collect(),
                 known,
+                kinds: chunk.kinds(),
             }]
         });
         Self { each, stations: form.sites, has_known, form: Some(form.clone()) }

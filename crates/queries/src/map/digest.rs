@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use farfield::Rows;
-use geometry::PARTS;
+use geometry::Detached;
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, doubles, inputs};
 use graph::{Class, Seal, Stage, Summary};
 use ptg::{Form, Home};
@@ -12,12 +12,15 @@ use tile::{Dense, Precision, STRIP};
 
 use super::parcels::Parcels;
 
+/// The numbers of one site.
+const POINT: usize = size_of::<Detached>() / size_of::<f64>();
+
 /// The parts of a digest's tile, in their order.
 pub(super) struct Digest<'a> {
     /// The 1-norm of each column of `X` on the parcel.
     pub norms: &'a [f64],
     /// A sample of its sites, in an order in which any first few are evenly spread.
-    pub points: &'a [[f64; PARTS + 1]],
+    pub points: &'a [Detached],
     /// The rows of `Sigma X - [v 0]` at those sites.
     pub residuals: &'a [f64],
     /// The treecode's moments of `X`, if there are new sites.
@@ -31,13 +34,13 @@ impl<'a> Digest<'a> {
     pub fn numbers(parcels: &Parcels, parcel: usize) -> usize {
         let (width, sample) = (parcels.mapping.width(), Self::SAMPLE.min(parcels.sites(parcel).len()));
         let nodes = parcels.mapping.new.as_ref().map_or(0, |_| parcels.treecode.nodes_of(parcel));
-        (PARTS + 1) * sample + width * (1 + sample + nodes)
+        POINT * sample + width * (1 + sample + nodes)
     }
 
     pub fn read(parcels: &Parcels, parcel: usize, numbers: &'a [f64]) -> Self {
         let (width, sample) = (parcels.mapping.width(), Self::SAMPLE.min(parcels.sites(parcel).len()));
         let (norms, rest) = numbers.split_at(width);
-        let (points, rest) = rest.split_at((PARTS + 1) * sample);
+        let (points, rest) = rest.split_at(POINT * sample);
         let (residuals, moments) = rest.split_at(width * sample);
         Self { norms, points: points.as_chunks().0, residuals, moments }
     }

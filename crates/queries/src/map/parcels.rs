@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use check::Checked;
 use farfield::{Frame, Sources, Treecode};
-use geometry::{Half, PARTS, Sites};
+use geometry::{Detached, Half, Sites};
 use itertools::{Itertools, izip};
 use operator::{Solution, add};
 use serde::Serialize;
@@ -79,10 +79,11 @@ impl Parcels {
     }
 
     /// One site, as [`Sites::others`] takes it.
-    pub fn point(&self, site: usize) -> [f64; PARTS + 1] {
+    pub fn point(&self, site: usize) -> Detached {
         let Mapping { data, setup, .. } = &*self.mapping;
         let [x, y, z] = data.sites.precise_point(site);
-        [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, setup.covariance.own_noise(&data.sites, site)]
+        let (noise, kind) = (setup.covariance.own_noise(&data.sites, site), data.sites.kind(site));
+        [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, noise, kind as f64]
     }
 
     /// What the batches of a node read in full, as sorted numbers from [`wanted`].
@@ -181,7 +182,8 @@ impl Parcels {
             .filter(|&(_, &gap)| gap <= 2.0 * least)
             .map(|(it, _)| self.diagonal(&it.1));
         let (widest, count) = (nearest.fold(0.0, f64::max), self.sites(0).len() as f64);
-        let (covariance, noise) = (&setup.covariance, setup.covariance.model().nugget());
+        let (covariance, model) = (&setup.covariance, setup.covariance.model());
+        let noise = if model.kinds() > 1 { setup.noise.usual } else { model.nugget() };
         let is_enough = |&reach: &f64| {
             let within_a_width = 2.0 * count * (reach / WIDTHS / widest).powi(2);
             roughness(covariance, reach / WIDTHS) * within_a_width >= noise
