@@ -4,7 +4,7 @@
     bench/machine.py record PID > NAME.jsonl          on each machine, beside the node with that process id
     bench/machine.py report FROM TO *.jsonl           between two Unix times, as `analysts.py --json` gives them
 
-The node's threads are counted by their names. The rest of the busy time is the kernel's work on packets, and other programs.
+The node's threads are counted by their names. The rest is the kernel's work on packets, and other programs.
 """
 
 import argparse

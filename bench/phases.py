@@ -3,11 +3,11 @@
 
     bench/phases.py TRACE.json.gz ...          as `analysts.py --traces FOLDER` keeps them
 
-For each phase: when half of the nodes, nine in ten, and the last had ended it; how long a node had a task of it in hand; and how
-long a node waited before such tasks. All are means over the traces. It is meant for nodes with one worker.
+For each phase: when half of the nodes, nine in ten, and the last had ended it; how long a node had a task of it in
+hand; and how long a node waited before such tasks. All are means over the traces, whose nodes must have one worker.
 
-A node is *late* if it ends a phase after nine in ten. Its work is its time in that phase's tasks, over the gang's mean, and its
-wait is its time without a task since its previous phase ended.
+A node is *late* if it ends a phase after nine in ten. Its work is its time in that phase's tasks, over the gang's mean,
+and its wait is its time without a task before them.
 """
 
 import argparse
