@@ -18,6 +18,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+import dense_knots
 import dense_models
 import maps
 import numpy as np
@@ -31,6 +32,8 @@ FIELD = {"variance": 0.25, "range": 0.08, "smoothness": 0.5, "nugget": 0.05}
 SECOND_FIELD = {"variance2": 1, "range2": 0.3, "smoothness2": 2.5}
 SECOND_POLLUTANT = {"scale2": 1, "correlation": 0.6, "nugget2": 0.1}
 LOGS = FIELD | {"shift": 5}
+FUSION = FIELD | {"nugget2": 0.3, "slope_variance": 0.1, "slope_variance2": 0.2}
+OF_FUSION = {"nugget_by": "kind", "slopes": ["height", "cheap"], "knots": 0.25}
 IN_TIME = FIELD | {"range": 0.2, "time_range": 2, "effect_variance": 0.1}
 NETWORK = IN_TIME | {"static_variance": 0.1, "drift_variance": 0.1, "drift_range": 4}
 
@@ -65,6 +68,10 @@ SCENES = {
     "nested": Scene(FIELD | SECOND_FIELD, "variance", {"covariance": "nested"}),
     "replicates": Scene(FIELD, "range", {"replicate": "time"}, 50, 5),
     "nuggets": Scene(FIELD | {"nugget2": 0.3}, "nugget2", {"nugget_by": "kind"}),
+    "fusion_nugget": Scene(FUSION, "nugget2", OF_FUSION, 400, reml=True),
+    "fusion_slope": Scene(FUSION, "slope_variance", OF_FUSION, 400, reml=True),
+    "fusion_bias": Scene(FUSION, "slope_variance2", OF_FUSION, 400),
+    "fusion_no_bias": Scene(FUSION | {"slope_variance2": 0}, "slope_variance2", OF_FUSION, 400),
     "bivariate": Scene(FIELD | SECOND_POLLUTANT, "correlation", {"covariance": "bivariate", "nugget_by": "kind"}),
     "no_effects": Scene(FIELD | {"effect_variance": 0}, "effect_variance", {"effects": "group"}),
     "effects": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}),
@@ -113,10 +120,13 @@ def drawn(rng, scene):
             sigma *= np.equal.outer(*[table.time.to_numpy()] * 2)
         table["kind"] = 1 + table.index % 2
         sigma *= np.where(np.equal.outer(*[table.kind.to_numpy()] * 2), 1, truth.get("correlation", 1))
+        if "slopes" in scene.options:
+            table["height"], table["cheap"] = rng.standard_normal(len(table)), table.kind - 1
+            sigma += dense_knots.between(table, table, truth, scene.options["knots"])
         nuggets = np.resize([truth["nugget"], truth.get("nugget2", truth["nugget"])], len(table))
         values = np.linalg.cholesky(sigma + np.diag(nuggets)) @ rng.standard_normal(len(table))
     terms = {f"level{nth}": (table.index % scene.levels == nth).astype(int) for nth in range(1, scene.levels)}
-    options = scene.options | {"mean": {"covariates": list(terms), "reml": scene.reml}}
+    options = scene.options | {"mean": {"covariates": [*terms, *scene.options.get("slopes", [])], "reml": scene.reml}}
     if scene.noises:
         table["noise"], options["noise"] = np.resize(scene.noises, len(table)), "noise"
         values += np.where(table.noise < 1e6, table.noise, 0) ** 0.5 * rng.standard_normal(len(table))

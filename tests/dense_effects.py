@@ -1,8 +1,10 @@
 """A model with random effects by dense algebra: the effects go into the matrix, which Cholla never forms.
 
-A table is as for `dense_models`, and may have the columns `group`, `kind` and `height`, which is a covariate.
+A table is as for `dense_models`, and may have the columns `group`, `kind`, and the covariates `height` and `cheap`.
+If their coefficients vary, the column `step` has that of the knots.
 """
 
+import dense_knots
 import dense_models
 import numpy as np
 from reference import correlation
@@ -36,6 +38,7 @@ class Mixed:
     def between(self, a, b, parameters=None):
         parameters = parameters or self.parameters
         field = dense_models.between(a, b, parameters, self.data, correlation).astype(float)
+        field += dense_knots.between(a, b, parameters, self.data.step.iloc[0] if "step" in self.data else None)
         return field + parameters.get("effect_variance", 0) * share_a_level(a, b)
 
     def matrix(self, parameters):
@@ -61,7 +64,7 @@ class Mixed:
         traced = self.projected if self.is_restricted else self.inverse
         x, gradient, products = self.projected @ self.values, [], []
         for name, value in self.parameters.items():
-            is_linear = name.startswith("nugget") or name.endswith("_variance")
+            is_linear = name.startswith("nugget") or "_variance" in name
             step = self.parameters["variance"] if is_linear else 1e-4 * (10 if name == "angle" else value)
             up, down = (self.matrix(self.parameters | {name: value + by}) for by in (step, -step))
             derivative = (up - down) / (2 * step)

@@ -1,8 +1,9 @@
 """A model of logarithms by dense algebra. Its table is one of `dense_models`, and its mean has the given `terms`.
 
-Any random effects are those of the column `station`.
+Any random effects are those of the column `station`. Any slopes are as for `dense_effects`.
 """
 
+import dense_knots
 import dense_models
 import numpy as np
 from scipy import stats
@@ -22,9 +23,11 @@ class DenseLogs:
         self.data, self.terms, self.reml = data, terms, reml
         self.covariance = {name: value for name, value in parameters.items() if name != "shift"}
         self.effects = self.covariance.pop("effect_variance", 0.0)
+        self.slopes = {name: self.covariance.pop(name) for name in dense_knots.SLOPES if name in parameters}
+        self.step = data.step.iloc[0] if self.slopes else None
         self.shift = parameters.get("shift", 0.0)
         self.sigma, self.design = dense_models.matrix(data, self.covariance), columns_of(data, terms)
-        self.sigma += self.effects * same_station(data, data)
+        self.sigma += self.effects * same_station(data, data) + dense_knots.between(data, data, self.slopes, self.step)
         self.logs = np.log(data.value.to_numpy(dense_models.LONG) + self.shift)
         self.inverse = cho_solve(cho_factor(self.sigma.astype(float)), np.eye(len(data)))
         self.weighted = self.inverse @ self.design
@@ -45,6 +48,7 @@ class DenseLogs:
         """The gradient and the information, with the shift last. The shift's row is that of Lemma 31."""
         x, t = self.solution, np.exp(-self.logs.astype(float))
         derivatives = list(dense_models.derivatives(self.data, self.covariance))
+        derivatives += [dense_knots.between(self.data, self.data, {name: 1}, self.step) for name in self.slopes]
         derivatives += [same_station(self.data, self.data)] * bool(self.effects)
         products = [(self.projected if self.reml else self.inverse) @ it for it in derivatives]
         traces = np.array([np.trace(it) for it in products])
@@ -63,7 +67,8 @@ class DenseLogs:
         across = dense_models.between(new, self.data, self.covariance).astype(float)
         among = dense_models.between(new, new, self.covariance, self.data).astype(float)
         across += self.effects * same_station(new, self.data)
-        among += self.effects * same_station(new, new)
+        across += dense_knots.between(new, self.data, self.slopes, self.step)
+        among += self.effects * same_station(new, new) + dense_knots.between(new, new, self.slopes, self.step)
         terms = columns_of(new, self.terms)
         unexplained = terms - across @ self.weighted
         covariance = among - across @ self.inverse @ across.T + unexplained @ self.of_coefficients @ unexplained.T

@@ -50,6 +50,12 @@ def case(features, mean, share, sites=40, times=12, seed=0):
     if "kinds" in features:
         table["kind"], fields["nugget_by"] = rng.choice([1, 2, 3], rows, p=[0.2, 0.6, 0.2]), "kind"
         parameters |= {"nugget2": 3 * size, "nugget3": 0.01 * size}
+    if "slopes" in features:
+        # The last new sites are beyond the data's knots.
+        table[axes[0]] += 1.0 * (site > sites)
+        table["cheap"], table["step"] = 1 * (rng.random(rows) < 0.7), 0.4 * width
+        fields |= {"slopes": ["height", "cheap"], "knots": 0.4 * width}
+        parameters |= {"slope_variance": 0.7 * size, "slope_variance2": 0.3 * size}
     parameters |= {} if share is None else {"effect_variance": share * size}
     is_kept = (site < sites) & (rng.random(rows) < 0.9)
     data, new = table[is_kept], pd.concat([table[~is_kept][:6], table[site >= sites][:: times // 4]])

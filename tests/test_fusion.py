@@ -1,8 +1,9 @@
-"""Cheap sensors beside references, against `dense_effects`: a nugget for each kind."""
+"""Cheap sensors beside references, against `dense_effects`: a nugget for each kind, and slopes on knots."""
 
 import numpy as np
 import pytest
 import test_effects
+from cluster import refusal
 from dense_effects import Mixed
 from dense_logs import DenseLogs
 from test_effects import MEAN, METHODS, REML, case, evaluate, fitted, opened
@@ -13,6 +14,12 @@ CASES = {
     "kinds of merged rows with noise and effects": ({"kinds", "noise", "group"}, REML, 0.3),
     "kinds in time and replicates": ({"kinds", "time", "replicate", "sphere"}, None, 0.5),
     "kinds, nested and anisotropic": ({"kinds", "scattered", "richer", "noise"}, REML, None),
+    "slopes": ({"slopes", "scattered"}, None, None),
+    "slopes and kinds": ({"slopes", "kinds", "scattered", "noise"}, REML, None),
+    "slopes of merged rows": ({"slopes", "noise"}, REML, None),
+    "slopes of merged rows with effects": ({"slopes", "kinds"}, MEAN, 0.3),
+    "slopes in time and replicates": ({"slopes", "time", "replicate", "sphere"}, REML, 0.5),
+    "slopes, nested and anisotropic": ({"slopes", "scattered", "richer"}, MEAN, None),
 }
 
 
@@ -30,7 +37,7 @@ test_whole_sites_are_left_out = test_effects.test_whole_sites_are_left_out_with_
 @pytest.mark.parametrize("method", METHODS)
 @pytest.mark.parametrize("features", [{"kinds", "scattered"}, {"kinds"}], ids=["scattered", "merged"])
 def test_known_noise_logarithms_and_reml_together(cluster, features, method):
-    dense, _, fields = case(features | {"noise"}, REML, None)
+    dense, _, fields = case(features | {"noise", "slopes"}, REML, None)
     parameters = {
         name: value / 400 if "nugget" in name or "variance" in name else value
         for name, value in dense.parameters.items()
@@ -47,7 +54,10 @@ def test_known_noise_logarithms_and_reml_together(cluster, features, method):
     assert np.linalg.norm(error) <= answer["gradient_error_bound"] + 1e-5 <= 0.3
 
 
-@pytest.mark.parametrize("name", ["kinds", "kinds of merged rows with noise and effects"])
+@pytest.mark.parametrize(
+    "name",
+    ["kinds", "kinds of merged rows with noise and effects", "slopes and kinds", "slopes of merged rows with effects"],
+)
 def test_a_fit_ends_at_the_dense_maximum(cluster, name):
     dense, _, fields = case(*CASES[name])
     fit = fitted(cluster, dense.data, fixed={"smoothness": 0.9}, **fields)
@@ -76,3 +86,50 @@ def test_repeated_rows_of_a_kind_without_a_nugget_are_named(cluster):
         answer["error"]["code"] == "not_positive_definite"
         and f"row {rows.index[rows.duplicated('x')][0] + 1} " in answer["error"]["message"]
     )
+
+
+@pytest.mark.parametrize("place", [(179.5, 10), (-20, 89), (100, -90)], ids=["date line", "north pole", "south pole"])
+def test_knots_go_round_the_globe(cluster, place):
+    dense, _, fields = case({"slopes", "scattered", "sphere"}, MEAN, None)
+    width = 1 if abs(place[1]) < 80 else 360
+    data = dense.data.assign(lon=(width * dense.data.lon + place[0] + 180) % 360 - 180, lat=dense.data.lat + place[1])
+    dense = Mixed(data, dense.parameters, MEAN)
+    assert evaluate(cluster, dense, fields)["loglik"] == pytest.approx(dense.loglik(), rel=1e-8)
+
+
+def test_slopes_that_the_data_lack_end_at_zero_and_real_ones_pass_a_test(cluster):
+    dense, _, fields = case({"slopes", "scattered"}, MEAN, None)
+    fixed = {name: dense.parameters[name] for name in ("range", "smoothness")}
+    fit = fitted(cluster, dense.data, fixed=fixed, test={"slope_variance2": 0}, intervals=["slope_variance2"], **fields)
+    assert fit["test"]["mixture"] and fit["test"]["p_value"] < 1e-3
+    assert 0 < fit["intervals"][0]["lower"] < 0.3 * 37 < fit["intervals"][0]["upper"]
+    # Neighbours take turns in the sign of this column's coefficient, so it varies less than chance would have it.
+    twins = dense.data.loc[dense.data.index.repeat(2)].assign(cheap=lambda it: np.resize([1, -1], len(it)))
+    fit = fitted(cluster, twins, fixed=fixed | {"nugget": 7}, **fields)
+    assert fit["parameters"]["slope_variance2"] == 0 and "do not show that coefficient" in " ".join(fit["warnings"])
+
+
+@pytest.mark.parametrize(
+    "change, words",
+    [
+        ({"knots": 0.01}, "too many knots"),
+        ({"knots": None}, "need `knots`"),
+        ({"knots": 0}, "must be a step"),
+        ({"slopes": []}, "those of `slopes`"),
+        ({"slopes": ["height", "height"]}, "twice"),
+        ({"slopes": ["height", "value"]}, "what the model explains"),
+        ({"slopes": ["height", "lacking"]}, "lacking"),
+        ({"slopes": ["height", "cheap", "x", "y", "step"]}, "up to 4"),
+        ({"covariance": "network"}, "do not go with `network`"),
+    ],
+)
+def test_slopes_that_cannot_be_fitted_are_refused_at_once(cluster, change, words):
+    dense, _, fields = case({"slopes", "scattered"}, MEAN, None)
+    assert words in str(refusal(opened, cluster, dense.data.assign(time=1), optimize=fields | change))
+
+
+@pytest.mark.parametrize("step, words", [(0.01, "at most 1000"), (1e-30, "last digits")])
+def test_an_evaluation_with_too_many_knots_is_refused(cluster, step, words):
+    dense, _, fields = case({"slopes", "scattered"}, MEAN, None)
+    error = cluster.evaluate(opened(cluster, dense.data), dense.parameters, **fields | {"knots": step})["error"]
+    assert error["code"] == "invalid_input" and words in error["message"]

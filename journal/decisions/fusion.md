@@ -12,3 +12,27 @@ where it added the one nugget. The scales, the bound (Lemma 25), the maps and th
 | never merged | a few hundred stations with many rows each would be factored row by row |
 | merged into one station | the weights depend on every nugget, so the information needs sums for each pair of kinds |
 | **a station for each kind** | each station has one nugget. Two nuggets then meet only through the mean, in one term of the information |
+
+## Coefficients that vary over the map
+
+They are further blocks of [random effects](effects.md), with any loadings in place of indicators. So they need no new method, and each knot costs one more vector.
+
+| The surface | |
+|---|---|
+| Gaussian bumps, each row normalized | every row loads on every knot, and a row's loadings depend on which knots exist |
+| knots over the data's box | a fold, a later hour and a map would each have another model |
+| **quadratic B-splines on an endless grid** | nine loadings a row, which depend on its site and the step alone. A knot that no row meets is left out, and adds its prior variance at a new site |
+
+A loading is worked out in double-double and rounded once, which is what the bound allows any vector of the mean.
+
+*A wrong guess:* that rows with different loadings could be merged into one station, as rows with different covariates are. The value, the gradient and the maps were right, but the information on a slope's variance was
+a thousand times too large: its closed form for the deviations takes `Z` as constant within a station. So the slopes' columns are part of a station's key, as the labels of effects are.
+
+The study's simulation with the fresh seed 7 has 100,000 cheap sensors, 600 references and 10,000 test places. Every parameter was estimated. These are single runs of a quick build, on a busy machine.
+
+| | RMSE | Coverage | Core-seconds of the fit, and of the map |
+|---|---|---|---|
+| `--nugget-by kind --slopes cheap,raster --knots 100`, with the raster less 12 | 1.05 | 92.1% | 233, 58 |
+| GPBoost 1.8.0 with both coefficients varying, and the true ratio of the noises | 1.44 | 95.0% | 431, 11 |
+
+About three fifths of the fit is its survey, which carries the knots' vectors through every block. Two exact evaluations followed.

@@ -3,6 +3,7 @@
 import functools
 
 import dense_gradient
+import dense_knots
 import dense_models
 import exact
 import maps
@@ -32,6 +33,7 @@ def correlation(x, smoothness):
 def between(problem, parameters, a, b):
     parts = (a[start : start + ROWS_AT_ONCE] for start in range(0, len(a), ROWS_AT_ONCE))
     field = np.vstack([dense_models.between(part, b, parameters, problem.data, correlation).astype(float) for part in parts])
+    field += dense_knots.between(a, b, parameters, problem.knots)
     return field + parameters["effect_variance"] * share_a_level(a, b) if "effect_variance" in parameters else field
 
 
@@ -67,9 +69,21 @@ class Solution(maps.Kriging):
         self.problem, self.model = problem, parameters or problem.parameters
         self.sigma = (matrix(problem, self.model) if sigma is None else sigma)[kept][:, kept]
         sill = self.model["variance"] + self.model.get("variance2", 0) + self.model.get("effect_variance", 0)
+        sill += np.max(self.of_slopes(problem.data))
         # Cholesky's errors are relative to each row's own variance, so a flagged row does not add to those of the others.
         largest = self.sigma.diagonal().max(initial=sill, where=self.sigma.diagonal() < FLAGGED * sill)
         super().__init__(problem.data[kept], {"variance": sill, "nugget": largest - sill})
+
+    def of_slopes(self, table):
+        """What they add to each row's variance."""
+        if self.problem.knots is None:
+            return 0
+        parts = (table[start : start + ROWS_AT_ONCE] for start in range(0, len(table), ROWS_AT_ONCE))
+        return np.concatenate([dense_knots.between(it, it, self.model, self.problem.knots).diagonal() for it in parts])
+
+    def predict(self, new):
+        mean, variance, *errors = super().predict(new)
+        return mean, variance + (self.of_slopes(new) - np.max(self.of_slopes(self.problem.data))), *errors
 
     def locate(self, table):
         return table
@@ -103,5 +117,6 @@ class Solution(maps.Kriging):
         derivatives, terms = dense_models.derivatives(self.points, self.model), self.terms(self.points)
         if "effect_variance" in self.model:
             derivatives = [share_a_level(self.points, self.points) if name == "effect_variance" else it for name, it in zip(self.model, derivatives)]
+        derivatives = [dense_knots.between(self.points, self.points, {name: 1}, self.problem.knots) if name in dense_knots.SLOPES else it for name, it in zip(self.model, derivatives)]
         forms, traces, information = dense_gradient.parts_of(self.matrix(), derivatives, self.values, terms if terms.size else None, self.problem.reml)
         return (forms - traces) / 2, information

@@ -30,6 +30,7 @@ class Problem:
     """Beside the coordinates, `data` has `value`, a covariate `height`, a factor `soil` and a label `station`.
 
     If the model needs them, it has `time`, `noise`, the replicate `day`, the effects' label `group` and the nugget's `kind` too.
+    With `knots`, the coefficient of `height` varies, and perhaps that of `cheap`.
     """
 
     pattern: str
@@ -40,6 +41,7 @@ class Problem:
     covariates: list[str]
     reml: bool
     data: pd.DataFrame
+    knots: float | None = None
 
     def __str__(self):
         mean = "+".join(["1"] * self.intercept + self.covariates) or "0"
@@ -62,7 +64,7 @@ class Problem:
         return pd.concat([self.sites_at(rng, rng.random((count - len(repeated), 3))), repeated], ignore_index=True)
 
 
-def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False):
+def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False, has_slopes=False):
     pattern, surface = pick(rng, *layouts.PATTERNS), layouts.Surface(rng, pick(rng, *layouts.SURFACES))
     data = shortened(surface.lay(pattern(rng, rows)))
     n, size = len(data), within(rng, 1e-3, 1e3)
@@ -98,8 +100,16 @@ def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False):
     intercept = bool(rng.random() < 0.75)
     candidates = ["height", surface.axes[1]] + ["soil"] * intercept + ["time"] * ("time" in data)
     covariates = [name for name in candidates if rng.random() < 0.25]
+    if has_slopes:
+        covariates += ["height"] * ("height" not in covariates)
+        parameters["slope_variance"] = float(shortened(size * within(rng, 0.01, 10) / np.mean(data.height**2), 24))
+        if rng.random() < 0.5:
+            data["cheap"], covariates = (rng.permutation(n) % 4 > 0).astype(int), [*covariates, "cheap"]
+            parameters["slope_variance2"] = float(shortened(size * within(rng, 0.01, 10), 24))
+        features.append("slopes")
+    knots = float(shortened(surface.width / within(rng, 0.5, 4), 24)) if has_slopes else None
     reml = bool((intercept or covariates) and rng.random() < 0.4)
-    problem = Problem(pattern.__name__, surface, features, parameters, intercept, covariates, reml, data)
+    problem = Problem(pattern.__name__, surface, features, parameters, intercept, covariates, reml, data, knots)
     design = dense.design(problem, data)
     trend = design / abs(design).max(axis=0) @ rng.normal(0, pick(rng, 1, 30) * np.sqrt(size), design.shape[1])
     data["value"] = shortened(trend + np.linalg.cholesky(dense.matrix(problem, parameters)) @ rng.standard_normal(n))

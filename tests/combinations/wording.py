@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import dense_knots
 import numpy as np
 import pandas as pd
 
@@ -110,6 +111,7 @@ class Wording:
 
     def unit_of(self, parameter):
         units = {"variance": self.value**2, "nugget": self.value**2, "effect_variance": self.value**2, "range": self.length, "time_range": self.time}
+        units["slope_variance"] = (self.value / (self.height if parameter == "slope_variance" else 1)) ** 2
         return units.get(parameter.rstrip("234"), 1)
 
     def call(self, asked):
@@ -125,6 +127,8 @@ class Wording:
             "noise": names.get("noise"),
             "noise_is_sd": self.noise_is_sd,
             "nugget_by": names.get("kind"),
+            "slopes": [names[it] for name, it in dense_knots.SLOPES.items() if name in problem.parameters],
+            "knots": problem.knots and problem.knots * self.length,
             "replicate": names.get("day"),
             "effects": names.get("group", "(site)" if "effect_variance" in problem.parameters else "none"),
             "covariates": [names[name] for name in problem.covariates if name != "soil"],

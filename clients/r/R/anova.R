@@ -121,6 +121,7 @@ ratio_test <- function(small, large) {
   none <- function(why) list(df = df, statistic = statistic, p = NA_real_, remarks = paste("no p-value, as", why))
   # The values that turn the larger model into the smaller.
   absent <- c(ratio = 1, variance2 = 0, effect_variance = 0)
+  absent[grep("^slope_variance", names(large$parameters), value = TRUE)] <- 0
   held <- c(small$fixed, absent[setdiff(names(absent), names(small$parameters))])
   if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
   if (!small$converged || !large$converged) return(none("one of the fits has not converged"))
@@ -196,7 +197,8 @@ is_special_case <- function(small, large, held) {
   # Each covariance in time means something else by `time_range`.
   in_time <- function(fit) intersect(strsplit(c(fit[["covariance"]], "")[1], ",")[[1]], c("network", "separable", "spacetime"))
   centre <- function(fit) if ("angle" %in% names(fit$parameters) && !is.null(fit$spatial[["centre"]])) as.double(fit$spatial$centre)
-  all(names(small$parameters) %in% names(large$parameters)) && identical(marks(small), marks(large)) &&
+  slopes <- function(fit) paste(fit$spatial[["slopes"]], fit$spatial[["knots"]])[seq_along(small$spatial[["slopes"]])]
+  all(names(small$parameters) %in% names(large$parameters)) && identical(slopes(small), slopes(large)) && identical(marks(small), marks(large)) &&
     identical(in_time(small), in_time(large)) && (is.null(centre(small)) || identical(centre(small), centre(large))) &&
     identical(small$spatial[["transform"]], large$spatial[["transform"]]) &&
     small$spatial$geographic == large$spatial$geographic && isTRUE(all(held[names(binding)] == binding)) &&

@@ -11,7 +11,8 @@ split_effects <- function(formula, effects) {
   sides <- split_terms(formula[[length(formula)]])
   for (bar in sides$random) {
     if (!identical(bar[[2]], 1) || is_call_to(bar[[3]], c("/", "+", "*"))) {
-      invalid("(", deparse1(bar), ") cannot be fitted; the only random term is a level, as in (1 | station)")
+      advice <- "the only random term is a level, as in (1 | station), but see `slopes`"
+      invalid("(", deparse1(bar), ") cannot be fitted; ", advice)
     }
     if (!is.null(effects)) invalid("a model has one set of effects; keep one random term, or `effects`")
     effects <- stats::as.formula(call("~", bar[[3]]), environment(formula))
@@ -66,3 +67,20 @@ for_new_sites <- function(model, columns) {
   if (!all(needed %in% columns)) model$marks$effects <- NULL
   model
 }
+
+# The model with some of its mean's coefficients, the `slopes`, varying over the map on `knots` that are so far apart.
+with_slopes <- function(model, slopes, knots) {
+  if (inherits(slopes, "formula")) slopes <- attr(stats::terms(slopes, keep.order = TRUE), "term.labels")
+  if (!length(c(slopes, knots))) return(model)
+  if (!all(length(slopes) > 0, is.numeric(knots), isTRUE(is.finite(knots)))) {
+    invalid("give both `slopes` and `knots`, the step between their knots in the units of the range")
+  }
+  known <- coefficients_with_columns(model)
+  for (name in setdiff(slopes, known)) {
+    invalid("the slope `", name, "` must be among the mean's coefficients: ", toString(known))
+  }
+  replace(model, c("slopes", "knots"), list(unname(slopes), as.double(knots)))
+}
+
+# Those of the mean's coefficients whose columns the cluster gets, in their order.
+coefficients_with_columns <- function(model) utils::tail(model$labels, length(model[["mean"]]$covariates))

@@ -40,6 +40,9 @@
 #' @param nugget_by Each level of this, as in `~ kind`, has its own nugget. In rising order
 #'   they are `nugget`, `nugget2` and so on. Two pollutants, as in `cbind(a, b) ~ 1`, have one each
 #'   already. A row then needs only one of them, and new sites name one in the column `pollutant`.
+#' @param slopes,knots Up to four of the mean's coefficients that vary smoothly over the map, as in `~ raster + cheap` or by their
+#'   names, and the step between their knots, in the units of the range. Their variances are `slope_variance`,
+#'   `slope_variance2` and so on. There may be 1,000 knots in all.
 #' @param time What a covariance in time, such as `"network"`, takes lags in; by default `~ time`. The date and the time of day may be two
 #'   columns, as in `c("date", "hour")`. Dates are counted in days.
 #' @param missing Cells that are gaps, such as `c(-999, 9999)`, or `"none"` if such usual codes are meant.
@@ -64,7 +67,7 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
                    product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL, transform = NULL,
-                   missing = NULL, reading = NULL, nugget_by = NULL) {
+                   missing = NULL, reading = NULL, nugget_by = NULL, slopes = NULL, knots = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
   # many terms. See journal/bugs/absorbed-field.md.
@@ -73,10 +76,10 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   covariance <- covariance_for(split$formula, covariance)
   model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
-  model <- with_transform(model, transform)
+  model <- with_slopes(with_transform(model, transform), slopes, knots)
   if (is.null(cluster)) cluster <- default_cluster()
   # Whether the sites have effects is for the cluster to decide.
-  covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]])), TRUE)
+  covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]), length(model[["slopes"]])), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
     name = as_utf8(deparse1(stats::formula(model$terms))),

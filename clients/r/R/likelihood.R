@@ -26,7 +26,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
                               time = NULL, centre = NULL, effects = NULL, transform = NULL, missing = NULL, reading = NULL,
-                              nugget_by = NULL) {
+                              nugget_by = NULL, slopes = NULL, knots = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
@@ -36,9 +36,9 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   covariance <- covariance_for(split$formula, covariance)
   model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
   model$effects <- split$reserved
-  model <- with_transform(model, transform)
+  model <- with_slopes(with_transform(model, transform), slopes, knots)
   if (is.null(cluster)) cluster <- default_cluster()
-  covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]))
+  covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]), length(model[["slopes"]]))
   series <- lend_series(cluster, model)
   # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
   # to debug. Nothing was measured. See journal/decisions/clients.md. `gradient` saves finite differences. Off, since it

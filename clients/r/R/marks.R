@@ -115,6 +115,10 @@ mark_fields <- function(model) {
   names(fields) <- sub("pollutant", "nugget_by", names(fields))
   if (!is.null(model[["effects"]])) fields$effects <- model$effects
   if (!is.null(model[["centre"]])) fields$centre <- I(model$centre)
+  if (length(model[["slopes"]])) {
+    fields$slopes <- I(model$mean$covariates[match(model$slopes, coefficients_with_columns(model))])
+    fields$knots <- model$knots
+  }
   fields$transform <- model[["transform"]]
   fields
 }

@@ -18,6 +18,7 @@ meaning_of <- function(model, covariance) {
     coordinates = I(texts(coordinates)), response = I(texts(response)), centre = I(as.double(model[["centre"]])),
     dated = if (!is.null(marks[["time"]])) model[["dated"]],
     levels = I(as_utf8(as.character(model[["nugget_levels"]]))),
+    slopes = I(as_utf8(as.character(model[["slopes"]]))), knots = model[["knots"]],
     expressions = stats::setNames(lapply(computed, columns), texts(computed))
   )))
 }
@@ -50,7 +51,7 @@ record_of <- function(fit) {
 
 # The cluster's record, with its lists kept as lists when they are sent back.
 as_record <- function(json) {
-  for (name in intersect(names(json), c("coordinates", "response", "levels"))) json[[name]] <- I(json[[name]])
+  for (name in intersect(names(json), c("coordinates", "response", "levels", "slopes"))) json[[name]] <- I(json[[name]])
   if (length(json[["centre"]])) json$centre <- I(as.double(json$centre))
   if (length(json[["expressions"]])) json$expressions <- lapply(json$expressions, I)
   json

@@ -90,7 +90,7 @@ with_other_data <- function(fit, data, cluster) {
     as_fitted(users_formula(old)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
     lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old
   )
-  model <- with_transform(model, old[["transform"]])
+  model <- with_slopes(with_transform(model, old[["transform"]]), old[["slopes"]], old[["knots"]])
   # The levels are matched below, and the caller warns of a fit that has not converged.
   to <- meaning_of(replace(model, "nugget_levels", list(NULL)), fit[["covariance"]])
   transfer(cluster, replace(record_of(fit), "converged", TRUE), names(fit$parameters), to)

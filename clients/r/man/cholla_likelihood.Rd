@@ -24,7 +24,9 @@ cholla_likelihood(
   transform = NULL,
   missing = NULL,
   reading = NULL,
-  nugget_by = NULL
+  nugget_by = NULL,
+  slopes = NULL,
+  knots = NULL
 )
 }
 \arguments{
@@ -84,6 +86,10 @@ A refusal says what to give.}
 \item{nugget_by}{Each level of this, as in \code{~ kind}, has its own nugget. In rising order
 they are \code{nugget}, \code{nugget2} and so on. Two pollutants, as in \code{cbind(a, b) ~ 1}, have one each
 already. A row then needs only one of them, and new sites name one in the column \code{pollutant}.}
+
+\item{slopes, knots}{Up to four of the mean's coefficients that vary smoothly over the map, as in \code{~ raster + cheap} or by their
+names, and the step between their knots, in the units of the range. Their variances are \code{slope_variance},
+\code{slope_variance2} and so on. There may be 1,000 knots in all.}
 }
 \value{
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern

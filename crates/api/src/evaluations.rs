@@ -119,6 +119,13 @@ pub struct NewEvaluation {
     /// A column of labels, each of which has a nugget of its own: in rising order `nugget`, `nugget2`, `nugget3` and so on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nugget_by: Option<String>,
+    /// Up to four numeric columns whose coefficients vary smoothly over the map, with the variances `slope_variance`,
+    /// `slope_variance2` and so on. They vary about zero, unless the columns are among the mean's `covariates` too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slopes: Vec<String>,
+    /// The step between the knots of those coefficients, in the units of the range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub knots: Option<f64>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
     // cross-validation, as the clients do. Nothing was measured. See journal/decisions/schema.md.
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
@@ -135,7 +142,7 @@ impl NewEvaluation {
     /// The likelihood with this mean, and every choice left to the cluster.
     pub fn new(
         model: &Model,
-        Marks { noise, replicate, effects, nugget_by, new_replicates, centre, .. }: Marks,
+        Marks { noise, replicate, effects, nugget_by, slopes, knots, new_replicates, centre, .. }: Marks,
         mean: Option<Mean>,
         precision: Precision,
     ) -> Self {
@@ -167,6 +174,8 @@ impl NewEvaluation {
             replicate,
             effects: effects.map(Effects::Column),
             nugget_by,
+            knots: (!slopes.is_empty()).then_some(knots),
+            slopes,
             new_replicates,
             centre,
         }
@@ -179,6 +188,8 @@ impl NewEvaluation {
             replicate: self.replicate.clone(),
             effects: Effects::column(self.effects.as_ref()),
             nugget_by: self.nugget_by.clone(),
+            slopes: self.slopes.clone(),
+            knots: self.knots.unwrap_or(0.0),
             new_replicates: self.new_replicates,
             centre: self.centre,
             checks_labels: false,
@@ -188,11 +199,10 @@ impl NewEvaluation {
     /// Its covariance and parameters, if they are valid.
     pub fn model(&self) -> Result<Model, Error> {
         let given = self.parameters.model(self.covariance.as_deref(), self.transform)?;
-        if self.nugget_by.is_some() {
-            given.with_kinds(2).map_err(invalid)?;
-        }
         let model = Effects::added_to(self.effects.as_ref(), given, given.effect_variance().is_some())?;
-        model.with_all(Parameters::from(&given).iter()).map_err(invalid)
+        super::with_slopes(model, &self.slopes, self.knots)?
+            .with_all(Parameters::from(&given).iter())
+            .map_err(invalid)
     }
 }
 

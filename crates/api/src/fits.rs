@@ -84,6 +84,13 @@ pub struct Optimize {
     /// How many labels that column has, once a search has counted them.
     #[serde(skip)]
     pub kinds: usize,
+    /// Up to four numeric columns whose coefficients vary smoothly over the map, with the variances `slope_variance`,
+    /// `slope_variance2` and so on. They vary about zero, unless the columns are among the mean's `covariates` too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slopes: Vec<String>,
+    /// The step between the knots of those coefficients, in the units of the range.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub knots: Option<f64>,
     /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
     /// centre unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -104,9 +111,7 @@ impl Optimize {
     pub fn model(&self) -> Result<Model, Error> {
         let is_named = [&self.start, &self.fixed].iter().any(|it| it.get(EFFECT_VARIANCE.name).is_some());
         let model = model_named(self.covariance.as_deref(), self.transform)?;
-        if self.nugget_by.is_some() {
-            model.with_kinds(2).map_err(invalid)?;
-        }
+        let model = super::with_slopes(model, &self.slopes, self.knots)?;
         Effects::added_to(self.effects.as_ref(), model.with_kinds(self.kinds).map_err(invalid)?, is_named)
     }
 
@@ -118,6 +123,8 @@ impl Optimize {
             replicate: self.replicate.clone(),
             effects: Effects::column(self.effects.as_ref()),
             nugget_by: self.nugget_by.clone(),
+            slopes: self.slopes.clone(),
+            knots: self.knots.unwrap_or(0.0),
             new_replicates: false,
             centre: self.centre,
         }
@@ -182,6 +189,12 @@ pub struct Fit {
     /// The column whose labels have a nugget each, if the search has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub nugget_by: Option<String>,
+    /// The columns whose coefficients vary over the map, if the search has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slopes: Vec<String>,
+    /// The step between their knots.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub knots: Option<f64>,
     /// For anisotropy with `lon,lat`: where `angle` is measured. Give it to evaluations of this model on other rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<[f64; 2]>)]
@@ -230,6 +243,8 @@ impl Meaning {
             replicate: self.replicate.or_else(|| fit.replicate.clone()),
             nugget_by: self.nugget_by.or_else(|| fit.nugget_by.clone().filter(|_| self.response.len() < 2)),
             effects: self.effects.or_else(|| Effects::column(fit.effects.as_ref())),
+            slopes: if self.slopes.is_empty() { fit.slopes.clone() } else { self.slopes },
+            knots: fit.knots,
             converged: fit.converged,
             ..self
         }

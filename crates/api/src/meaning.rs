@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use covariance::{EFFECT_VARIANCE, Extension, Model, Role};
+use covariance::{EFFECT_VARIANCE, Extension, Model, Role, slope_named};
 use geometry::Centre;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -64,6 +64,12 @@ pub struct Meaning {
     /// Those labels, in the order of `nugget`, `nugget2` and so on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<String>,
+    /// The terms whose coefficients vary over the map, in the order of `slope_variance`, `slope_variance2` and so on.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slopes: Vec<String>,
+    /// The step between their knots.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub knots: Option<f64>,
     /// Each variable above is a column, unless it is listed here with the columns that it is computed from, as in
     /// `{"log(zinc)": ["zinc"]}`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -121,7 +127,7 @@ impl Meaning {
         for name in parameters {
             let role = match name {
                 _ if name.starts_with("nugget") => Role::Nugget,
-                _ if name == EFFECT_VARIANCE.name => Role::Effect,
+                _ if name == EFFECT_VARIANCE.name || slope_named(name).is_some() => Role::Effect,
                 // It is the ratio of two pollutants' units.
                 "scale2" => Role::Variance,
                 _ => models[0].role(models[0].index(name).map_err(invalid)?),
@@ -138,7 +144,9 @@ impl Meaning {
                     self.other_pollutants(to).or_else(|| self.other_scale(to))
                 }
             };
-            if let Some(mismatch) = mismatch.or_else(|| self.other_owner(name, to)) {
+            if let Some(mismatch) =
+                mismatch.or_else(|| self.other_owner(name, to)).or_else(|| self.other_slope(name, to))
+            {
                 return Err(invalid(format!(
                     "{mismatch}, so its `{name}` does not apply here. Fit again; or if that is meant, give the \
                      parameters as plain numbers of at most 10 digits"
@@ -239,6 +247,19 @@ impl Meaning {
         let (own, other) = (self.levels.get(place)?, to.levels.get(place)?);
         (!is_same_label(own, other))
             .then(|| format!("the fit's nugget was estimated for {own:?}, and not for {other:?}"))
+    }
+
+    /// The parameter is the variance of another term's coefficient, or of one on other knots.
+    fn other_slope(&self, name: &str, to: &Self) -> Option<String> {
+        let place = slope_named(name)?;
+        let (own, other) = (self.slopes.get(place)?, to.slopes.get(place)?);
+        if !is_same_label(own, other) {
+            return Some(format!("the fit has the slope of `{own}` where this model has that of `{other}`"));
+        }
+        let steps = self.knots.zip(to.knots).filter(|(own, other)| own != other);
+        let knots =
+            steps.map(|(own, other)| format!("the fit's knots were {own} apart, and these are {other}"));
+        knots.or_else(|| self.other_distances(to))
     }
 
     /// Some variables are computed otherwise. Their columns may have other names.

@@ -1,9 +1,10 @@
 //! Random effects, as a regression with a ridge (Lemma 30).
 //!
-//! The indicators of the levels are the data's vectors 1 to `levels`. Each level has a *prior row*: one more measurement, of
-//! its effect alone, with the value 0 and the effects' variance as its noise. With those rows the effects are terms of the
+//! The indicators of the levels, and the loadings on any knots, are the data's vectors 1 to `levels`. Each has a *prior row*: one more measurement, of
+//! its effect alone, with the value 0 and its block's variance as its noise. With those rows the effects are terms of the
 //! mean, and integrating them out is what REML does.
 
+use covariance::{BLOCKS, Blocks};
 use serde::Serialize;
 use tile::Twofold;
 
@@ -17,16 +18,22 @@ const POOLS: usize = 12;
 /// The effects of one attempt, in the units of the scaled matrix. The default has no level, and changes nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Effects {
-    /// How many levels have an effect, which may be none.
+    /// How many there are in all blocks, which may be none.
     pub levels: usize,
-    /// As the model has it.
-    pub variance: f64,
+    /// How many each block has.
+    pub blocks: Blocks,
+    /// Of each block, as the model has them.
+    pub variances: [f64; BLOCKS],
 }
 
 impl Effects {
-    /// The noise of a prior row.
-    pub fn prior_noise(&self) -> f64 {
-        self.variance.max(LEAST_VARIANCE)
+    /// Those of a model that has none.
+    pub const NONE: Self = Self { levels: 0, blocks: Blocks([0; BLOCKS]), variances: [0.0; BLOCKS] };
+
+    /// The noise of each prior row in turn.
+    pub fn prior_noises(&self) -> impl Iterator<Item = f64> + Clone + use<> {
+        let each = self.blocks.0.into_iter().zip(self.variances);
+        each.flat_map(|(count, variance)| std::iter::repeat_n(variance.max(LEAST_VARIANCE), count))
     }
 
     /// The places of the indicators' squares in a Gram matrix of the data's vectors.
@@ -35,15 +42,18 @@ impl Effects {
         (1..=self.levels).map(move |level| level * step)
     }
 
-    /// `tr Z' inv(Sigma) Z`, from a Gram matrix that has no ridge yet.
+    /// `tr Z' inv(Sigma) Z` over the blocks whose variance is raised, from a Gram matrix that has no ridge yet.
     pub(super) fn precision(&self, gram: &[Twofold]) -> f64 {
-        self.diagonal(gram).map(|at| gram[at].hi.abs()).sum()
+        let raised =
+            self.diagonal(gram).zip(self.blocks.each()).filter(|it| self.variances[it.1] < LEAST_VARIANCE);
+        raised.map(|(at, _)| gram[at].hi.abs()).sum()
     }
 
     /// Adds the prior rows to the Gram matrix of the data's vectors.
     pub fn add_ridge(&self, gram: &mut [Twofold]) {
-        let ridge = Twofold::from(1.0) / self.prior_noise();
-        self.diagonal(gram).for_each(|at| gram[at] += ridge);
+        self.diagonal(gram)
+            .zip(self.prior_noises())
+            .for_each(|(at, noise)| gram[at] += Twofold::from(1.0) / noise);
     }
 
     /// A `basis` with their own directions [pooled](Direction::pooled) into a few. A bound for each pair would take too long.
@@ -58,13 +68,15 @@ impl Effects {
     /// What they add to the log-determinant, from their directions in the `basis`. With it comes a bound on what rounding and the
     /// least variance do to the deviance, for data with this [`precision`](Self::precision) and this `quadratic` form.
     pub(super) fn logdet(&self, basis: &[Direction], precision: f64, quadratic: f64) -> (Twofold, f64) {
-        let noise = self.prior_noise();
         // The basis is triangular, so its diagonal has the determinant. Each direction is of length 1 only to rounding.
-        let pivots =
-            basis.iter().zip(1..).map(|(along, level)| libm::log(noise / along.weights[level].powi(2)));
+        let pivots = basis
+            .iter()
+            .zip(1..)
+            .zip(self.prior_noises())
+            .map(|((along, level), noise)| libm::log(noise / along.weights[level].powi(2)));
         let sizes: f64 = pivots.clone().map(|pivot| 1.0 + pivot.abs()).sum();
         let scaled: f64 = basis.iter().map(|along| (along.quadratic - 1.0).hi.abs()).sum();
-        let raised = 2.0 * (noise - self.variance) * precision * (1.0 + quadratic.abs());
+        let raised = 2.0 * LEAST_VARIANCE * precision * (1.0 + quadratic.abs());
         (pivots.sum(), 4.0 * ROUNDOFF * sizes + scaled + raised)
     }
 }

@@ -26,7 +26,7 @@ pub const PLAIN: Setting = Setting {
     log_volume: 0.0,
     regressors: 0,
     restricted: false,
-    effects: Effects { levels: 0, variance: 0.0 },
+    effects: Effects::NONE,
     predicts: false,
     least_size: 0.0,
     may_be_rough: false,

@@ -3,7 +3,10 @@
 //! That adds `effect_variance Z Z'` to the matrix, where `Z` has an indicator for each level. No entry of it is generated.
 //! The indicators join the [design](crate::Design), and are regressed on with a ridge. See `journal/decisions/effects.md`.
 
-use crate::{Domain, Model, Parameter, Role};
+use geometry::{Knot, MOST_SLOPES};
+use serde::{Deserialize, Serialize};
+
+use crate::{Domain, Model, Parameter, Role, slope_named};
 
 /// The most levels that a model may have. Each is one more vector to solve for, and judging those takes their cube.
 pub const MAX_LEVELS: usize = 500;
@@ -16,10 +19,46 @@ pub const EFFECT_VARIANCE: Parameter = Parameter {
     role: Role::Effect,
 };
 
+/// The effects come in *blocks*, each with its own variance: first the levels, and then the knots of each slope.
+pub const BLOCKS: usize = 1 + MOST_SLOPES;
+
+/// How many effects each block has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Blocks(pub [usize; BLOCKS]);
+
+impl Blocks {
+    /// Of so many `levels` and these `knots`.
+    pub fn of(levels: usize, knots: &[Knot]) -> Self {
+        let of_slope = |slope: usize| knots.iter().filter(|it| usize::from(it.slope) == slope).count();
+        Self(std::array::from_fn(|block| block.checked_sub(1).map_or(levels, of_slope)))
+    }
+
+    /// The places of one block's effects among all.
+    pub fn range(&self, block: usize) -> std::ops::Range<usize> {
+        let start = self.0[..block].iter().sum();
+        start..start + self.0[block]
+    }
+
+    /// The block of each effect in turn.
+    pub fn each(&self) -> impl Iterator<Item = usize> + use<> {
+        self.0.into_iter().enumerate().flat_map(|(block, count)| std::iter::repeat_n(block, count))
+    }
+}
+
 impl Model {
-    /// Whether the parameter at `index` is the variance of its random effects.
-    pub fn is_of_effects(&self, index: usize) -> bool {
-        self.parameters().nth(index) == Some(&EFFECT_VARIANCE)
+    /// The block of effects whose variance is the parameter at `index`, if there is one.
+    pub fn block_of(&self, index: usize) -> Option<usize> {
+        let name = self.parameters().nth(index)?.name;
+        slope_named(name).map(|slope| 1 + slope).or((name == EFFECT_VARIANCE.name).then_some(0))
+    }
+
+    /// The variance of each block of effects. Those that it lacks have zero.
+    pub fn block_variances(&self) -> [f64; BLOCKS] {
+        let mut all = [0.0; BLOCKS];
+        for (index, &value) in self.values().iter().enumerate() {
+            self.block_of(index).inspect(|&block| all[block] = value);
+        }
+        all
     }
 }
 

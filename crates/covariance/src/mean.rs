@@ -7,13 +7,13 @@
 use std::sync::Arc;
 
 use geometry::stored::CHUNK;
-use geometry::{Columns, DataError, Dataset, MarkedSites, Marks, Paged};
+use geometry::{Columns, DataError, Dataset, Knot, MarkedSites, Marks, Paged};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Twofold, checksum_of};
 
 use crate::terms::{AllRows, Products, Terms, combine, exact_sum, precise_dot};
 use crate::transformation::{self, Basis, NoLogarithm};
-use crate::{MAX_LEVELS, SmallFactor, Vector};
+use crate::{Blocks, MAX_KNOTS, MAX_LEVELS, SmallFactor, Vector};
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
@@ -89,12 +89,21 @@ pub enum MeanError {
          group the rows more coarsely, fit one region at a time, or set `effects` to `none`"
     )]
     TooManyLevels(usize),
+    #[error(
+        "the slopes have too many knots: at most {MAX_KNOTS} can be computed with, counted for each slope and each replicate, and \
+         with any levels of effects. Twice the step in `knots` leaves about a quarter of them"
+    )]
+    TooManyKnots,
+    #[error(
+        "the step in `knots` is finer than the coordinates' last digits; give it in the units of the range"
+    )]
+    KnotsTooClose,
     #[error(transparent)]
     NoLogarithm(#[from] NoLogarithm),
 }
 
-/// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, and then
-/// the basis. For the gradient by a shift, the [slopes](Vector::Slope) come last.
+/// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, the loadings
+/// on each knot of any slopes, and then the basis. For the gradient by a shift, the [slopes](Vector::Slope) come last.
 #[derive(Clone, Debug)]
 pub struct Design {
     mean: Mean,
@@ -102,13 +111,15 @@ pub struct Design {
     /// Each vector as a combination of the mean's terms, to which the residual adds the values. It may have several [parts](combine).
     weights: Vec<Vec<f64>>,
     log_volume: f64,
-    /// How many of the vectors are indicators.
+    /// How many of the vectors are indicators or loadings.
     levels: usize,
+    /// Those of the loadings, in order.
+    knots: Vec<Knot>,
     /// See [`far_out`]. A stored dataset has none.
     far_out: Vec<usize>,
     /// What the residual is of, unless that is the values themselves.
     logs: Option<Arc<Logs>>,
-    /// Of the weights, the volume and the levels.
+    /// Of the weights, the volume, the levels and the knots.
     seal: u64,
 }
 
@@ -151,23 +162,42 @@ impl Design {
         let (mean, far_out, mut weights) = (plain.mean.clone(), plain.far_out.clone(), plain.weights.clone());
         weights[0] = less_fit(&logs, &weights[1..], mean.terms());
         weights.resize(vectors.len(), vec![0.0; mean.terms()]);
-        Self { mean, vectors, weights, far_out, logs: Some(logs), ..*plain }.sealed()
+        Self { mean, vectors, weights, far_out, logs: Some(logs), knots: Vec::new(), ..*plain }.sealed()
     }
 
     /// The same with an indicator for each of so many `levels`, given that `of_row`. They are no terms of the mean, so their weights are zero.
-    pub fn with_levels(mut self, levels: usize, of_row: &Paged<u32>) -> Result<Self, MeanError> {
-        if levels > MAX_LEVELS {
-            return Err(MeanError::TooManyLevels(levels));
-        }
+    pub fn with_levels(mut self, levels: usize, of_row: &Paged<u32>) -> Self {
         self.vectors.splice(
             1..1,
             (0..levels as u32).map(|level| of_row.map_runs(1, move |its| f64::from(its == [level]))),
         );
         self.weights.splice(1..1, vec![vec![0.0; self.mean.terms()]; levels]);
-        Ok(Self { levels, ..self }.sealed())
+        Self { levels, ..self }.sealed()
     }
 
-    /// How many indicators follow the residual.
+    /// The same with the loadings on some `knots`, after any indicators. Each row lists its own, by the places of their knots.
+    pub fn with_knots(mut self, knots: Vec<Knot>, of_row: &Paged<Vec<(usize, f64)>>) -> Self {
+        let (first, count) = (1 + self.levels, knots.len());
+        let vector = |knot: usize| {
+            geometry::checkpoint();
+            of_row.map_runs(1, move |row| row[0].iter().find(|it| it.0 == knot).map_or(0.0, |it| it.1))
+        };
+        self.vectors.splice(first..first, (0..count).map(vector));
+        self.weights.splice(first..first, vec![vec![0.0; self.mean.terms()]; count]);
+        Self { levels: self.levels + count, knots, ..self }.sealed()
+    }
+
+    /// Those of its loadings, in order.
+    pub fn knots(&self) -> &[Knot] {
+        &self.knots
+    }
+
+    /// How its random effects are divided.
+    pub fn blocks(&self) -> Blocks {
+        Blocks::of(self.levels - self.knots.len(), &self.knots)
+    }
+
+    /// How many indicators and loadings follow the residual.
     pub fn levels(&self) -> usize {
         self.levels
     }
@@ -196,7 +226,7 @@ impl Design {
     }
 
     fn checksum(&self) -> u64 {
-        checksum_of(&(&self.weights, self.log_volume, self.levels))
+        checksum_of(&(&self.weights, self.log_volume, self.levels, &self.knots))
     }
 
     fn sealed(self) -> Self {
@@ -437,6 +467,7 @@ impl Weights {
             vectors: self.vectors.into_iter().map(vector).collect(),
             log_volume: self.log_volume,
             levels: 0,
+            knots: Vec::new(),
             far_out: Vec::new(),
             logs: None,
             seal: 0,

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
 use crate::{
-    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, nuggets,
+    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, nuggets, slopes,
     transformation,
 };
 
@@ -20,7 +20,7 @@ const USUAL_RANGE: f64 = 1e19;
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
-/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, any further nuggets, and that of any [`Transformation`].
+/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, any further nuggets, the variances of any slopes, and that of any [`Transformation`].
 /// Values are not checked until [`validate`](Self::validate).
 #[derive(Clone, Copy)]
 pub struct Model {
@@ -30,6 +30,8 @@ pub struct Model {
     has_effects: bool,
     /// How many of the [further nuggets](nuggets::FURTHER) it has.
     further_nuggets: u8,
+    /// How many coefficients [vary over the map](slopes).
+    slopes: u8,
     transformation: Option<Transformation>,
     values: [f64; Model::MOST_PARAMETERS],
 }
@@ -50,6 +52,14 @@ pub enum ModelError {
         geometry::MOST_KINDS
     )]
     Nuggets,
+    /// It cannot have so many slopes.
+    #[error("a model may have up to {} `slopes`; drop some", geometry::MOST_SLOPES)]
+    Slopes,
+    /// It is of panels, and can have none.
+    #[error(
+        "`slopes` do not go with `network`, `separable` or two pollutants; use `spacetime` or `replicate`, and one pollutant"
+    )]
+    SlopesOfPanels,
     /// It is bivariate, and the rows do not suit that.
     #[error("`bivariate` takes two pollutants, which are the levels of `nugget_by`, and no known `noise`")]
     Pollutants,
@@ -89,7 +99,7 @@ pub enum ModelError {
 
 impl Model {
     /// The most parameters that a model may have. A fixed limit lets a model be copied like a number.
-    pub const MOST_PARAMETERS: usize = 20;
+    pub const MOST_PARAMETERS: usize = 24;
 
     /// The Matérn model.
     pub fn matern(variance: f64, range: f64, smoothness: f64, nugget: f64) -> Self {
@@ -107,6 +117,7 @@ impl Model {
             extensions,
             has_effects: extensions[Extension::Network as usize],
             further_nuggets: extensions[Extension::Bivariate as usize].into(),
+            slopes: 0,
             transformation: None,
             values: [0.0; Model::MOST_PARAMETERS],
         };
@@ -179,9 +190,9 @@ impl Model {
         [Extension::Separable, Extension::Network, Extension::Bivariate].iter().any(|&it| self.has(it))
     }
 
-    /// Whether it has random effects that stay out of the matrix, so that their indicators are solved for.
+    /// Whether it has random effects that stay out of the matrix, so that their indicators or loadings are solved for.
     pub fn has_indicators(&self) -> bool {
-        self.has_effects && !self.is_of_panels()
+        (self.has_effects || self.slopes > 0) && !self.is_of_panels()
     }
 
     /// The value of a parameter, if it has one of this name.
@@ -206,6 +217,24 @@ impl Model {
         }
         let wider = Self { further_nuggets: kinds as u8 - 1, values: [0.0; Self::MOST_PARAMETERS], ..self };
         wider.with_some(self.names().zip(self.values))
+    }
+
+    /// The same covariance with at least so many coefficients that vary over the map. The variances of new ones are zero.
+    pub fn with_slopes(self, slopes: usize) -> Result<Self, ModelError> {
+        if slopes <= self.slopes() {
+            return Ok(self);
+        } else if self.is_of_panels() {
+            return Err(ModelError::SlopesOfPanels);
+        } else if slopes > geometry::MOST_SLOPES {
+            return Err(ModelError::Slopes);
+        }
+        let wider = Self { slopes: slopes as u8, values: [0.0; Self::MOST_PARAMETERS], ..self };
+        wider.with_some(self.names().zip(self.values))
+    }
+
+    /// How many of its coefficients vary over the map.
+    pub fn slopes(&self) -> usize {
+        self.slopes.into()
     }
 
     /// How many nuggets it has.
@@ -274,6 +303,7 @@ impl Model {
             .chain(self.extensions().flat_map(Extension::parameters))
             .chain(self.has_effects.then_some(&EFFECT_VARIANCE))
             .chain(&nuggets::FURTHER[..self.further_nuggets.into()])
+            .chain(&slopes::VARIANCES[..self.slopes.into()])
             .chain(self.transformation.into_iter().flat_map(Transformation::parameters))
     }
 
@@ -356,7 +386,7 @@ impl Model {
     }
 
     /// A valid model of the same family, from a value for every parameter. It has random effects if their variance is given,
-    /// and as many nuggets as are.
+    /// and as many nuggets and slopes as are.
     pub fn with_all<'a>(
         mut self,
         given: impl IntoIterator<Item = (&'a str, f64)>,
@@ -366,6 +396,7 @@ impl Model {
             self = self.with_effects();
         }
         self = self.with_kinds(Self::nuggets_among(given.iter().map(|pair| pair.0)))?;
+        self = self.with_slopes(Self::slopes_among(given.iter().map(|pair| pair.0)))?;
         let model = self.with_some(given.iter().copied())?;
         match self.names().find(|&name| given.iter().all(|pair| pair.0 != name)) {
             Some(name) => Err(ModelError::Missing { name, model: Box::new(self) }),
@@ -415,6 +446,7 @@ impl PartialEq for Model {
     fn eq(&self, other: &Self) -> bool {
         (self.family.name(), self.extensions) == (other.family.name(), other.extensions)
             && (self.has_effects, self.further_nuggets) == (other.has_effects, other.further_nuggets)
+            && self.slopes == other.slopes
             && self.transformation == other.transformation
             && self.values() == other.values()
     }

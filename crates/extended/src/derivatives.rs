@@ -123,6 +123,14 @@ impl Dense<'_> {
                 matrix.set(r, c, matrix.view().get(r, c) + variance);
             }
         }
+        let (loadings, variances) =
+            ((0..n).map(|row| self.rows.loadings(row)).collect_vec(), model.block_variances());
+        for (r, c) in itertools::iproduct!(0..n, 0..n).filter(|_| model.slopes() > 0) {
+            let shared = itertools::iproduct!(&loadings[r], &loadings[c]).filter(|(a, b)| a.0 == b.0);
+            let terms =
+                shared.map(|(a, b)| Twofold::product_of(a.1, b.1) * variances[1 + usize::from(a.0.slope)]);
+            matrix.set(r, c, matrix.view().get(r, c) + terms.sum::<Twofold>());
+        }
         Ok(matrix)
     }
 

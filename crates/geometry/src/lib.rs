@@ -20,8 +20,8 @@ pub use dataset::{Census, Checked, Dataset};
 pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header, is_sampled};
 pub use interrupt::{checkpoint, interruptible};
 pub use marks::{
-    Anisotropy, Centre, MOST_KINDS, MarkedSites, Marks, Metric, Moment, NearMisses, Numbering, Panel,
-    Station, TIME, Visit, compare_kinds,
+    Anisotropy, Centre, Knot, MOST_KINDS, MOST_SLOPES, MarkedSites, Marks, Metric, Moment, NearMisses,
+    Numbering, Panel, Station, TIME, Visit, compare_kinds, knots_among,
 };
 pub use meter::{Meter, metered};
 pub use order::{

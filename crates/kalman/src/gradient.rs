@@ -262,7 +262,7 @@ pub fn of_checked(
     let fitted = Fitted {
         solutions: solved.along([&checked.residual].into_iter().chain(slopes).chain(removed)),
         removed: whitened.as_ref(),
-        shift: shift.map(|sums| (ShiftSums { effects: None, ..sums }, setup.unit())),
+        shift: shift.map(|sums| (ShiftSums { effects: Vec::new(), ..sums }, setup.unit())),
     };
     let draw = setup.draw(Stream::Information as u64);
     let mut derivatives = Derivatives::new(filter, &setup.gradient, fitted, (draw, false));

@@ -93,7 +93,7 @@ impl Sample {
             observations: count,
             products: [product(0, 0), product(1, 0) / unit, product(1, 1) * factor],
             forms: Vec::new(),
-            effects: None,
+            effects: Vec::new(),
         });
         let logdet = filter.logdet().hi + count * libm::log(std::f64::consts::TAU / factor);
         let loglik = -(logdet + product(0, 0)) / 2.0 - jacobian.map_or(0.0, |it| it.logs.hi);

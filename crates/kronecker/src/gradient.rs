@@ -138,7 +138,7 @@ impl Parts {
         let forms = (0..count).map(|nth| self.forms[nth].to_vec()).collect_vec();
         if let Some(sums) = ShiftSums::of(setup, checked, &forms, (setting.sites, removed.len())) {
             let Gradient { of_logdet, of_quadratic, information, .. } = &mut gradient;
-            ShiftSums { effects: None, ..sums }.complete(of_logdet, of_quadratic, information);
+            ShiftSums { effects: Vec::new(), ..sums }.complete(of_logdet, of_quadratic, information);
         }
         if ground.aims.is_checked {
             gradient.error_bound = self.bound(ground, checked, &gradient).filter(|bound| bound.is_finite());

@@ -187,6 +187,7 @@ fn check_new_sites(
                 .chain(&marks.nugget_by)
                 .any(|labels| labels == name)
             || mean.covariates.contains(name)
+            || marks.slopes.contains(name)
             || regions.is_some_and(|it| it.columns().any(|column| column == name))
     };
     let mut columns = Columns(columns);

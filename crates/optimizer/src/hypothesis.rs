@@ -259,7 +259,11 @@ impl Hypothesis {
                 Role::Variance if value <= self.least_variance => {
                     (edges, null.is_conservative) = (edges + 1, true)
                 }
-                Role::Effect if is_on_bound && model.index("static_variance") == Ok(index) => {
+                Role::Effect
+                    if is_on_bound
+                        && (model.index("static_variance") == Ok(index)
+                            || model.block_of(index) > Some(0)) =>
+                {
                     (edges, null.is_conservative) = (edges + 1, true)
                 }
                 Role::Ratio(_) if isotropy.is_some() => {}

@@ -79,6 +79,7 @@ pub struct End {
 
 /// How far the search for an end has come.
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "a search has few ends")]
 pub enum State {
     /// It wants this model evaluated.
     Try(Model),

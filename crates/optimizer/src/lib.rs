@@ -54,7 +54,7 @@ mod value;
 use std::collections::VecDeque;
 
 use api::{Code, Error, Inference, Information, Optimize, Parameters, invalid};
-use covariance::{Design, MAX_LEVELS, MeanError, Model};
+use covariance::{Design, MAX_KNOTS, MAX_LEVELS, MeanError, Model, check_knots};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
@@ -245,8 +245,9 @@ impl Search {
         } else if levels > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }
+        let knots = check_knots(marked.knots(MAX_KNOTS), levels).map_err(invalid)?;
         let (design, shifts) = shift::design(dataset, options, marked.sites().noise().map(|it| &**it))?;
-        let mut scales = Scales::of(&marked, &design, unbounded.is_some());
+        let mut scales = Scales::of(&marked, &design, unbounded.is_some()).with_slopes(&marked, &knots);
         if options.model()?.has(covariance::Extension::Bivariate) {
             options.model()?.check_noise(&options.marks()).map_err(invalid)?;
             scales = scales.of_pollutants(&marked, &design);

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 
 use api::Optimize;
-use covariance::{Design, SHOW_SPREAD};
-use geometry::{MarkedSites, Sites};
+use covariance::{Blocks, Design, SHOW_SPREAD};
+use geometry::{Knot, MarkedSites, Paged, Sites};
 use itertools::Itertools;
 
 use super::shift::Shifts;
@@ -48,9 +48,18 @@ pub struct Scales {
     pub is_unbounded: bool,
     /// The levels of any random effects, over the rows.
     pub levels_a_row: f64,
+    /// One for each coefficient that varies over the map.
+    pub slopes: Vec<Slope>,
     /// Only for a model of logarithms.
     pub shifts: Option<Shifts>,
     pub if_independent: IfIndependent,
+}
+
+/// Of the rows in which the column of a varying coefficient is not zero.
+#[derive(Clone, Copy, Debug)]
+pub struct Slope {
+    pub mean_square: f64,
+    pub knots_a_row: f64,
 }
 
 /// Of the distances from a site to the nearest other one.
@@ -95,9 +104,20 @@ impl Scales {
             second_pollutant: 1.0,
             is_unbounded,
             levels_a_row: 0.0,
+            slopes: Vec::new(),
             shifts: None,
             if_independent: IfIndependent::of(design, dataset.sites().noise().map(|it| &**it)),
         }
+    }
+
+    /// The same, if the slopes of those rows have these `knots`.
+    pub fn with_slopes(self, dataset: &MarkedSites, knots: &[Knot]) -> Self {
+        let blocks = Blocks::of(0, knots);
+        let slope = |(column, &knots): (&Paged<f64>, &usize)| {
+            let rows = column.iter().filter(|&&it| it != 0.0).count() as f64;
+            Slope { mean_square: tile::dot(column, &**column) / rows, knots_a_row: knots as f64 / rows }
+        };
+        Self { slopes: dataset.slopes().iter().zip(&blocks.0[1..]).map(slope).collect(), ..self }
     }
 
     /// The same, if the two kinds of those rows are pollutants.

@@ -1,7 +1,7 @@
 //! Which of the mean's terms vary so slowly that their standard errors cannot be trusted. Those take the covariance as known.
 
 use api::Estimates;
-use covariance::{Design, EFFECT_VARIANCE, Model, Role};
+use covariance::{Design, EFFECT_VARIANCE, Model, Role, slope_named};
 use itertools::Itertools;
 
 /// That needs data that are worth about this many independent observations of the term.
@@ -39,7 +39,11 @@ impl IfIndependent {
     /// What to say of the `coefficients` that this `model` has on so many `rows`, if any term is too smooth.
     pub fn note(&self, model: &Model, coefficients: &Estimates, rows: usize) -> Option<String> {
         let share = |(parameter, value): (&covariance::Parameter, &f64)| match parameter.role {
-            Role::Variance | Role::Effect if parameter.name != EFFECT_VARIANCE.name => *value,
+            Role::Variance | Role::Effect
+                if parameter.name != EFFECT_VARIANCE.name && slope_named(parameter.name).is_none() =>
+            {
+                *value
+            }
             Role::Nugget => value / model.kinds() as f64,
             _ => 0.0,
         };

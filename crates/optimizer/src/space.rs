@@ -200,7 +200,7 @@ impl Space {
                 Role::Nugget => (its.role, [log(nugget / 5.0), f64::INFINITY]),
                 Role::Shift => (its.role, space.shifts().bounds(value)),
                 role => {
-                    let stated = || components::of(&guess).find_map(|it| it.search(role, value, scales));
+                    let stated = || components::of(&guess).find_map(|it| it.search(its, value, scales));
                     as_shape(
                         role.search().or_else(stated).expect("a component has bounds for its parameters"),
                     )
@@ -562,10 +562,10 @@ impl Space {
                     "the ratio is at its lower bound: the field hardly varies along one direction".into(),
                 );
             }
-            let role = self.guess.role(axis.parameter);
-            let meaning = match role {
+            let parameter = self.guess.parameters().nth(axis.parameter)?;
+            let meaning = match parameter.role {
                 _ if let Some(its) =
-                    components::of(&self.guess).find_map(|it| it.meaning_of_bound(role, is_low)) =>
+                    components::of(&self.guess).find_map(|it| it.meaning_of_bound(parameter, is_low)) =>
                 {
                     its
                 }

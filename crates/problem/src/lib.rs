@@ -13,6 +13,7 @@
 //! | `targets`       | the new sites of a prediction                                       |
 
 pub mod aims;
+mod effects;
 pub mod landmarks;
 pub mod predictors;
 mod problem;
@@ -38,6 +39,7 @@ pub fn kinds(kinds: geometry::stored::Kinds) -> geometry::stored::Kinds {
         .survey::<stored::KnownNoise>()
         .survey::<stored::SomeValues>()
         .survey::<stored::AllValues>()
+        .survey::<effects::AllKnots>()
         .survey::<landmarks::Candidates>()
         .survey::<setup::AllRounding>()
         .survey::<stations::Merging>()

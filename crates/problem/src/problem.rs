@@ -160,19 +160,6 @@ struct Merging {
     found: Result<Option<Unplaced>, DataError>,
 }
 
-/// A design with the indicators of random effects, and what it was made from.
-struct WithLevels {
-    plain: Arc<Design>,
-    marks: Marks,
-    design: Result<Arc<Design>, MeanError>,
-}
-
-impl Cached for WithLevels {
-    fn heap_bytes(&self) -> usize {
-        self.design.iter().flat_map(|design| design.vectors()).map(Paged::heap_bytes).sum()
-    }
-}
-
 /// A problem that is yet to be placed, with the marked sites to place it by.
 type Unplaced = (Arc<MarkedSites>, Arc<Problem>);
 
@@ -345,32 +332,6 @@ impl Problem {
         designs.push_front((marks.clone(), design.clone()));
         designs.truncate(DESIGNS);
         Ok(design)
-    }
-
-    /// How many levels the random effects have under these marks, and the level of each row.
-    pub fn levels(&self, marks: &Marks) -> Result<(usize, Paged<u32>), DataError> {
-        if let Some(Stored { form, .. }) = self.stored() {
-            return Ok((form.effects, stored::levels(form)));
-        }
-        let levels =
-            MarkedSites::read(self.dataset(), &Marks { noise: None, ..marks.clone() }, false)?.levels();
-        Ok((levels.count, levels.of_row.into()))
-    }
-
-    /// A `plain` design with an indicator for each of those levels.
-    pub fn with_levels(&self, plain: Arc<Design>, marks: &Marks) -> Result<Arc<Design>, MeanError> {
-        let make = || {
-            let (levels, of_row) = self.levels(marks)?;
-            let design = Design::clone(&plain).with_levels(levels, &of_row)?;
-            // The copy has a new seal, which would hide damage to the original. So that takes its place, to be found out.
-            Ok(if plain.is_intact() { Arc::new(design) } else { plain.clone() })
-        };
-        let will_do = |kept: &WithLevels| {
-            Arc::ptr_eq(&kept.plain, &plain) && kept.marks == *marks && kept.design.is_ok()
-        };
-        self.cached(will_do, || WithLevels { plain: plain.clone(), marks: marks.clone(), design: make() })
-            .design
-            .clone()
     }
 
     /// About how much memory it holds now, without the dataset's file. That grows as evaluations work on it. This never

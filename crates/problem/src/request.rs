@@ -180,6 +180,7 @@ impl Request {
             dataset.axes(),
             beside,
             self.mean.covariates.clone(),
+            self.marks.slopes.clone(),
             self.regions.iter().flat_map(Regions::columns).cloned().collect(),
         ]
         .concat()

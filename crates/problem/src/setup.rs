@@ -130,7 +130,8 @@ impl Setup {
             merged,
             effects: Effects {
                 levels: design.levels(),
-                variance: model.effect_variance().unwrap_or(0.0) * scale * scale,
+                blocks: design.blocks(),
+                variances: model.block_variances().map(|variance| variance * scale * scale),
             },
             design,
             gradient,

@@ -13,6 +13,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::{Intact, Twofold};
 
+use crate::effects::Counted;
+
 /// What only such a problem has.
 pub struct Stored {
     /// Its rows.
@@ -106,11 +108,6 @@ pub(crate) fn untransformed(form: &Form, values: Paged<f64>, plain: Arc<Design>)
     Untransformed::of_groups(values, plain, groups)
 }
 
-/// Each row's level of the random effects.
-pub(crate) fn levels(form: &Form) -> Paged<u32> {
-    form.along_rows(|rows| rows.labels()[1].take().unwrap_or_default())
-}
-
 /// Names a design of a stored form, so that the home of a piece can make it too.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Vectors {
@@ -132,7 +129,7 @@ impl Vectors {
                 let given = untransformed(form, form.along_rows(Rows::values), design.into());
                 design = Logs::new(given.into(), shift)?.design(self.has_slopes);
             }
-            design.with_levels(form.effects, &levels(form))
+            Counted::of_stored(form).map(|effects| effects.added_to(design))
         };
         make().expect("it has been made before")
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use covariance::Design;
 use covariance::simulate::MOST_SIMULATED;
-use geometry::{Columns, DataError, Dataset, MarkedSites, NearMisses, Panel, Sites};
-use tile::{Intact, Sealed};
+use geometry::{Columns, DataError, Dataset, Knot, MarkedSites, NearMisses, Panel, Sites};
+use tile::{Intact, Sealed, Twofold};
 
 use crate::request::Request;
 use crate::setup::Setup;
@@ -25,11 +25,26 @@ pub struct Targets {
     trend: Sealed<Vec<Vec<f64>>>,
     /// The [level](Dataset::levels_of) of each, if the model has random effects.
     levels: Sealed<Vec<u32>>,
+    /// Before they were placed, if the model has slopes.
+    loaded: Option<MarkedSites>,
+}
+
+/// A random effect of a new site that no row of the data has. So it is independent of all the data.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Unseen {
+    /// A level, numbered after the data's.
+    Level(u32),
+    /// A knot that is too far from the data.
+    Knot(Knot),
 }
 
 impl Intact for Targets {
     fn is_intact(&self) -> bool {
-        self.sites.is_intact() && self.panel.is_intact() && self.trend.is_intact() && self.levels.is_intact()
+        self.sites.is_intact()
+            && self.panel.is_intact()
+            && self.trend.is_intact()
+            && self.levels.is_intact()
+            && self.loaded.is_intact()
     }
 }
 
@@ -73,36 +88,61 @@ impl Targets {
         if draws.count > 0 && sites.is_torn() {
             return Err(DataError::TooLongToDraw);
         }
-        let levels = if design.levels() > 0 { dataset.levels_of(marked) } else { Vec::new() };
+        let levels = if design.blocks().0[0] > 0 { dataset.levels_of(marked) } else { Vec::new() };
         let (trend, levels) = (design.extend(columns)?.into(), levels.into());
-        Ok(Self { sites, panel, near_misses: NearMisses::default(), trend, levels })
+        let loaded = (model.slopes() > 0).then(|| marked.clone());
+        Ok(Self { sites, panel, near_misses: NearMisses::default(), trend, levels, loaded })
     }
 
     /// What the data's vectors would be at a new site whose value is zero.
     pub fn trend(&self, setup: &Setup, site: usize) -> Vec<f64> {
         let mut trend: Vec<f64> = self.trend.iter().map(|vector| vector[site]).collect();
         trend[0] /= setup.unit();
-        let indicators = (0..setup.effects.levels as u32).map(|level| f64::from(level == self.levels[site]));
-        trend.splice(1..1, indicators);
+        let (levels, mut effects) = (setup.effects.blocks.0[0], vec![0.0; setup.effects.levels]);
+        (0..levels).for_each(|level| effects[level] = f64::from(level == self.levels[site] as usize));
+        for (knot, loading) in self.loadings(site) {
+            setup
+                .design
+                .knots()
+                .binary_search(&knot)
+                .iter()
+                .for_each(|place| effects[levels + place] = loading);
+        }
+        trend.splice(1..1, effects);
         trend
     }
 
-    /// The level of a new site, if that is not among the data's. Its effect is then independent of all the data.
-    pub fn unseen_level(&self, setup: &Setup, site: usize) -> Option<u32> {
-        self.levels.get(site).copied().filter(|&level| level as usize >= setup.effects.levels)
+    fn loadings(&self, site: usize) -> Vec<(Knot, f64)> {
+        self.loaded.as_ref().map_or(Vec::new(), |sites| sites.loadings(site))
     }
 
-    /// The variance at a new site before any data, but for a level that the data has: the doubt about the mean includes that.
+    /// The effects of a new site that the data lacks, each with its variance and the site's loading on it.
+    pub fn unseen(&self, setup: &Setup, site: usize) -> impl Iterator<Item = (Unseen, f64, f64)> {
+        let check::Effects { blocks, variances, .. } = setup.effects;
+        let level = self.levels.get(site).filter(|&&level| level as usize >= blocks.0[0]);
+        let knots =
+            self.loadings(site).into_iter().filter(|it| setup.design.knots().binary_search(&it.0).is_err());
+        let of_knot = move |(knot, loading): (Knot, f64)| {
+            (Unseen::Knot(knot), variances[1 + usize::from(knot.slope)], loading)
+        };
+        level.map(|&level| (Unseen::Level(level), variances[0], 1.0)).into_iter().chain(knots.map(of_knot))
+    }
+
+    /// The variance at a new site before any data, but for the effects that the data has: the doubt about the mean includes those.
     pub fn sill(&self, setup: &Setup, site: usize) -> f64 {
-        setup.covariance.at_squared_distance(0.0)
-            + self.unseen_level(setup, site).map_or(0.0, |_| setup.effects.variance)
+        let unseen = self
+            .unseen(setup, site)
+            .map(|(_, variance, loading)| Twofold::product_of(loading, loading) * variance);
+        (unseen.sum::<Twofold>() + setup.covariance.at_squared_distance(0.0)).hi
     }
 
-    /// For each new site, the first that is listed with the same place, covariates and level.
+    /// For each new site, the first that is listed with the same place, covariates, slopes and level.
     pub fn first_copies(&self) -> Vec<usize> {
         let key = |site: usize| {
             let place = self.sites.placed(site).into_iter().flat_map(|x| [x.hi, x.lo]);
             let place = place.chain(self.levels.get(site).map(|&level| f64::from(level)));
+            let place =
+                place.chain(self.loaded.iter().flat_map(MarkedSites::slopes).map(move |all| all[site]));
             // Adding zero turns -0 into 0.
             place.chain(self.trend.iter().map(move |vector| vector[site])).map(|x| (x + 0.0).to_bits())
         };

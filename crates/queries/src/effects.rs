@@ -1,6 +1,6 @@
 //! What random effects add to the gradient and to the information (Lemma 30).
 //!
-//! The derivative of the matrix by their variance is `Z Z'`. The indicators `Z` are among the data's vectors, so its forms
+//! The derivative of the matrix by a block's variance is `Z Z'`. Its indicators or loadings `Z` are among the data's vectors, so its forms
 //! follow from sums that the graph takes anyway.
 
 use check::{Direction, Sums, Term};
@@ -11,10 +11,12 @@ use tile::dot;
 /// No probe's entries come from this stream.
 const PRIOR_STREAM: u64 = u64::MAX >> 1;
 
-/// The [relative derivative](covariance::Covariance::relative_derivative) `D` by the effects' variance.
+/// The [relative derivative](covariance::Covariance::relative_derivative) `D` by the variance of one block of effects.
 pub(super) struct Derivative {
     /// `Z'X`, a level after another.
     totals: Vec<Vec<f64>>,
+    /// The place of the first level among the data's vectors.
+    first: usize,
     vectors: usize,
     unit: f64,
     /// The share of a sum's terms by which its rounding may move it.
@@ -22,8 +24,10 @@ pub(super) struct Derivative {
 }
 
 impl Derivative {
-    pub fn new(setup: &Setup, Sums { derivatives, grams, moments, .. }: &Sums) -> Self {
-        let (data, vectors, levels) = (setup.data_vectors(), derivatives.vectors(), setup.effects.levels);
+    pub fn new(setup: &Setup, Sums { derivatives, grams, moments, .. }: &Sums, block: usize) -> Self {
+        let (data, vectors, levels) =
+            (setup.data_vectors(), derivatives.vectors(), setup.effects.blocks.range(block));
+        let first = 1 + levels.start;
         let (among_data, mut with_probes) =
             (grams.approximate_on_rows(setup.within.as_deref()), derivatives.form(Term::Covariance));
         moments.take_defect_from(&mut with_probes);
@@ -32,9 +36,11 @@ impl Derivative {
             true => among_data[level * data + a].hi.midpoint(among_data[a * data + level].hi),
             false => with_probes[level * vectors + a].midpoint(with_probes[a * vectors + level]),
         };
-        let totals = (1..=levels).map(|level| (0..vectors).map(|a| total(level, a)).collect()).collect();
+        let totals =
+            (first..=levels.end).map(|level| (0..vectors).map(|a| total(level, a)).collect()).collect();
         Self {
             totals,
+            first,
             vectors,
             unit: setup.covariance.model().variance(),
             rounding: 2.0 * data as f64 * f64::EPSILON,
@@ -43,7 +49,7 @@ impl Derivative {
 
     /// `tr(U U' D)`.
     pub fn trace(&self) -> f64 {
-        self.unit * self.totals.iter().zip(1..).map(|(totals, level)| totals[level]).sum::<f64>()
+        self.unit * self.totals.iter().zip(self.first..).map(|(totals, level)| totals[level]).sum::<f64>()
     }
 
     /// `X' D X`.
@@ -90,12 +96,12 @@ impl Derivative {
 /// The whitened entries of the first so many `vectors` in the effects' [prior rows](check::Effects): a list for each
 /// vector, with a number for each level. A probe is standard normal there, as it is on the data.
 pub(super) fn prior_rows(setup: &Setup, vectors: usize) -> Vec<Vec<f64>> {
-    let (mut draw, weight) = (setup.draw(PRIOR_STREAM), setup.effects.prior_noise().sqrt().recip());
-    let mut entry = |vector: usize, level: usize| match vector < setup.data_vectors() {
-        true => weight * f64::from(vector == level),
+    let mut draw = setup.draw(PRIOR_STREAM);
+    let mut entry = |vector: usize, (noise, level): (f64, usize)| match vector < setup.data_vectors() {
+        true => noise.sqrt().recip() * f64::from(vector == level),
         false => draw(),
     };
     (0..vectors)
-        .map(|vector| (1..=setup.effects.levels).map(|level| entry(vector, level)).collect())
+        .map(|vector| setup.effects.prior_noises().zip(1..).map(|it| entry(vector, it)).collect())
         .collect()
 }

@@ -133,11 +133,11 @@ impl Gradient {
             Role::Shift => vec![(Term::Covariance, 1.0)],
             _ => vec![(Term::Identity, model.variance())],
         };
-        let by_effects = parameters
-            .iter()
-            .any(|&index| model.is_of_effects(index))
-            .then(|| effects::Derivative::new(setup, all));
-        let by_effects = |index: usize| by_effects.as_ref().filter(|_| model.is_of_effects(index));
+        let of_block =
+            |(place, &index)| Some((place, effects::Derivative::new(setup, all, model.block_of(index)?)));
+        let of_effects = Vec::from_iter(parameters.iter().enumerate().filter_map(of_block));
+        let by_effects =
+            |index: usize| of_effects.iter().find(|it| parameters[it.0] == index).map(|it| &it.1);
         let form_of = |&index: &usize| {
             if let Some(derivative) = by_effects(index) {
                 return derivative.form();
@@ -185,7 +185,7 @@ impl Gradient {
         };
         let size = |&index: &usize| match roles[index] {
             Role::Shift => 0.0,
-            _ if model.is_of_effects(index) => 0.0,
+            _ if model.block_of(index).is_some() => 0.0,
             _ => terms(index).iter().map(size).sum(),
         };
         let mut sizes = Vec::from_iter(parameters.iter().map(size));
@@ -200,9 +200,7 @@ impl Gradient {
         let sum_errors = Vec::from_iter(parameters.iter().zip(sizes).map(sum_error));
 
         let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
-        let of_effects =
-            parameters.iter().enumerate().find_map(|(place, &index)| Some((place, by_effects(index)?)));
-        let probed = Probed::new(setup, order, all, &forms, within, of_effects);
+        let probed = Probed::new(setup, order, all, &forms, within, &of_effects);
         let (mut information, scatter) = probed.information(basis);
         let by_shift =
             ShiftSums::of(setup, checked, &forms, (order.rows.len(), removed.len() - setup.effects.levels));
@@ -220,11 +218,10 @@ impl Gradient {
             _ => 0.0,
         });
         let entry_errors: Vec<_> = entry_errors.collect();
-        let place = of_effects.map(|(place, _)| place);
         let removed = Removed {
             effects: &basis[..setup.effects.levels],
             mean: &removed[setup.effects.levels..],
-            place,
+            places: of_effects.iter().map(|it| it.0).collect(),
         };
         let shift_error = by_shift.map(|sums| sums.error(setup, checked));
         let error_bound = error_bound(
@@ -274,8 +271,8 @@ struct Removed<'a> {
     effects: &'a [Direction],
     /// None but under REML.
     mean: &'a [Direction],
-    /// That of the effects' variance among the gradient's parameters.
-    place: Option<usize>,
+    /// Those of the effects' variances among the gradient's parameters.
+    places: Vec<usize>,
 }
 
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
@@ -285,7 +282,7 @@ fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,
     probed: &Probed,
-    Removed { effects, mean: removed, place }: Removed,
+    Removed { effects, mean: removed, places }: Removed,
     information: &[Vec<f64>],
     ([entry_errors, sum_errors], shift_error): ([&[f64]; 2], Option<f64>),
 ) -> Option<f64> {
@@ -304,7 +301,7 @@ fn error_bound(
         excess += half_square - 1.0;
         if let Some(information) = &without_effects {
             let mut traced = combination.clone();
-            place.inspect(|&place| traced[place] = 0.0);
+            places.iter().for_each(|&place| traced[place] = 0.0);
             unprojected += form(information, &traced, &traced).max(1.0) - 1.0;
         }
         // `x` is off by `U inv(I + F) z`, so `x'Dx / 2` is off by `z'Bw` and a square.

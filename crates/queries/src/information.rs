@@ -50,8 +50,8 @@ pub(super) struct Probed<'a> {
     basis: Option<Vec<Vec<f64>>>,
     /// If rows are merged, and one of the derivatives is by a nugget.
     within: Option<Deviations<'a>>,
-    /// If one is by the variance of random effects, with its place.
-    by_effects: Option<(usize, &'a effects::Derivative)>,
+    /// Those that are by the variances of random effects, each with its place.
+    by_effects: &'a [(usize, effects::Derivative)],
     sums: &'a DerivativeSums,
 }
 
@@ -70,7 +70,7 @@ impl<'a> Probed<'a> {
         Sums { derivatives: sums, moments, .. }: &'a Sums,
         forms: &'a [Vec<f64>],
         within: Option<Deviations<'a>>,
-        by_effects: Option<(usize, &'a effects::Derivative)>,
+        by_effects: &'a [(usize, effects::Derivative)],
     ) -> Self {
         let prior = prior_rows(setup, sums.vectors());
         let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
@@ -109,7 +109,7 @@ impl<'a> Probed<'a> {
         };
         let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
             let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
-            let Some((_, derivative)) = self.by_effects.filter(|&(place, _)| place == nth) else {
+            let Some((_, derivative)) = self.by_effects.iter().find(|it| it.0 == nth) else {
                 return between(&whole.iter().zip(explained).map(|(whole, part)| whole - part).collect_vec());
             };
             let totals = probes.iter().map(|probe| derivative.totals(probe)).collect_vec();
@@ -225,7 +225,7 @@ impl Whitened {
     }
 
     /// With the `prior` rows of any effects as further landmarks, on which no derivative acts, and with `Z Z'` as the derivative by
-    /// their variance.
+    /// a block's variance.
     fn with_effects(self, setup: &Setup, prior: &[Vec<f64>]) -> Self {
         let (model, levels, own) = (setup.covariance.model(), setup.effects.levels, self.vectors.whole());
         if levels == 0 {
@@ -235,14 +235,18 @@ impl Whitened {
         let vectors = Dense::from_fn(own.rows(), count + levels, |r, c| {
             if c < count { own.get(r, c) } else { prior[r][c - count] }
         });
-        let indicators = Original::from(Dense::from_fn(count, levels, |r, level| own.get(1 + level, r)));
-        let outer = Dense::product_transposed(indicators.whole(), indicators.whole());
+        let outer = |block: usize| {
+            let levels = setup.effects.blocks.range(block);
+            let entry = |r, c| if c < levels.len() { own.get(1 + levels.start + c, r) } else { 0.0 };
+            let indicators = Original::from(Dense::from_fn(count, levels.len().max(1), entry));
+            Dense::product_transposed(indicators.whole(), indicators.whole())
+        };
         let widened = |(&index, derivative): (&usize, &Original)| {
-            let is_effect = model.is_of_effects(index);
-            Original::from(Dense::from_fn(count + levels, count + levels, |r, c| match is_effect {
+            let outer = model.block_of(index).map(outer);
+            Original::from(Dense::from_fn(count + levels, count + levels, |r, c| match &outer {
                 _ if r.max(c) >= count => 0.0,
-                true => model.variance() * outer.get(r, c),
-                false => derivative.whole().get(r, c),
+                Some(outer) => model.variance() * outer.get(r, c),
+                None => derivative.whole().get(r, c),
             }))
         };
         Self {

@@ -34,8 +34,8 @@ pub struct ShiftSums {
     pub products: [f64; 3],
     /// For each parameter of the gradient, `z'PDPz` and `t'PDPz`, where `D` is the derivative of the matrix.
     pub forms: Vec<[f64; 2]>,
-    /// If the variance of random effects is among those: its place, and its value in the unit of its derivative.
-    pub effects: Option<(usize, f64)>,
+    /// For each variance of random effects among those: its place, and its value in the unit of its derivative.
+    pub effects: Vec<(usize, f64)>,
 }
 
 impl ShiftSums {
@@ -55,7 +55,9 @@ impl ShiftSums {
         };
         let rows = sites + setup.within.as_ref().map_or(0, |within| within.rows);
         let model = setup.covariance.model();
-        let effects = setup.gradient.iter().position(|&index| model.is_of_effects(index));
+        let of_block = |(place, &index)| {
+            Some((place, setup.effects.variances[model.block_of(index)?] / model.variance()))
+        };
         Some(Self {
             gap: setup.design.logs()?.gap(),
             jacobian: checked.jacobian?,
@@ -63,7 +65,7 @@ impl ShiftSums {
             observations: (rows - removed) as f64,
             products: [checked.residual.quadratic.hi, product / unit, slopes.quadratic.hi / unit / unit],
             forms: forms.iter().map(both).collect(),
-            effects: effects.map(|place| (place, setup.effects.variance / model.variance())),
+            effects: setup.gradient.iter().enumerate().filter_map(of_block).collect(),
         })
     }
 
@@ -74,7 +76,7 @@ impl ShiftSums {
         of_logdet[last] = 2.0 * jacobian.slopes.hi / gap;
         of_quadratic[last] = 2.0 * tz / gap;
 
-        if let Some((place, variance)) = self.effects {
+        for &(place, variance) in &self.effects {
             information.iter_mut().for_each(|row| row[last] += variance * row[place]);
             (0..=last).for_each(|other| information[last][other] += variance * information[place][other]);
         }

@@ -19,6 +19,8 @@ def model_flags(o):
         "time": o["time"] != "time" and o["time"],
         "noise-sd" if o["noise_is_sd"] else "noise": o["noise"],
         "nugget-by": o["nugget_by"],
+        "slopes": ",".join(o["slopes"]),
+        "knots": o["knots"],
         "covariates": ",".join(o["covariates"]),
         "factors": ",".join(o["factors"]),
         **{name: o[name] for name in ("replicate", "effects", "covariance", "transform")},

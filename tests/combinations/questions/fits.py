@@ -44,6 +44,7 @@ class RatioTest(Question):
         hypotheses += [{"ratio": 1.0}] * 3 * ("ratio" in truth) + [{"nugget": 0.0}] * 2 * ("noise" in problem.data)
         hypotheses += [{"variance2": 0.0}] * 2 * ("variance2" in truth)
         hypotheses += [{"effect_variance": 0.0}] * 2 * ("effect_variance" in truth)
+        hypotheses += [{"slope_variance": 0.0}] * 4 * ("slope_variance" in truth)
         hypotheses += [{"nugget2": truth["nugget2"]}] * 4 if "nugget2" in truth else []
         self.hypothesis = pick(rng, *hypotheses)
         self.free = {"variance", *self.hypothesis, *(name for name in ("range", "nugget") if rng.random() < 0.5)}
@@ -59,7 +60,7 @@ class RatioTest(Question):
         if "ratio" in self.hypothesis and "angle" in self.free:
             # The ratio and the angle are polar coordinates of a plane, and isotropy is a point inside it.
             return stats.chi2.sf(statistic, 2)
-        is_on_bound = bool({"ratio", "nugget", "variance2", "effect_variance"} & set(self.hypothesis))
+        is_on_bound = bool({"ratio", "nugget", "variance2", "effect_variance", "slope_variance"} & set(self.hypothesis))
         return stats.chi2.sf(statistic, len(self.hypothesis)) / (2 if is_on_bound and statistic > 0 else 1)
 
     def check_p_value(self, answer):

@@ -5,6 +5,7 @@ scale their steps by the bounds. The factors here were chosen by trial: see jour
 """
 
 import re
+from collections.abc import Sequence
 
 import numpy as np
 import pandas as pd
@@ -20,7 +21,9 @@ MEDIAN_SQUARE = 0.455
 SAMPLED_GAPS = 1000
 
 
-def by_name(data: Data, transform: Transform | None, names: tuple[str, ...]) -> dict[str, tuple[float, float]]:
+def by_name(
+    data: Data, transform: Transform | None, slopes: Sequence[str], names: tuple[str, ...]
+) -> dict[str, tuple[float, float]]:
     """For the parameters that have a unit, or too wide a domain. An end that the data cannot give is NaN or 0."""
     table = data.table()
     rows, values = len(table), table["value"].to_numpy(float)
@@ -40,7 +43,11 @@ def by_name(data: Data, transform: Transform | None, names: tuple[str, ...]) -> 
     if data.marks.time:
         known |= dict.fromkeys(("time_range", "drift_range"), _ranges(table[["time"]].to_numpy(float)))
     known["scale"] = 1e-2 * np.sqrt(low / high), 1e2 * np.sqrt(high / low)
-    return {name: known[stem] for name in names if (stem := re.sub(r"\d+$", "", name)) in known}
+    found = {name: known[stem] for name in names if (stem := re.sub(r"\d+$", "", name)) in known}
+    for nth, name in enumerate(slopes, 1):
+        column = table[data.sent_covariates[data.covariates.index(name)]].to_numpy(float)
+        found[f"slope_variance{nth if nth > 1 else ''}"] = 0.0, 100 * high / np.mean(column[column != 0] ** 2)
+    return found
 
 
 def _residuals(data: Data, table: pd.DataFrame, values: NDArray[np.float64]) -> NDArray[np.float64]:

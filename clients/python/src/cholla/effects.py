@@ -1,6 +1,7 @@
 """Random effects, as the argument `effects` or a formula's `(1|station)` asks for them."""
 
 import re
+from collections.abc import Sequence
 
 from .errors import InvalidInput
 
@@ -20,5 +21,15 @@ def split(formula: str, effects: str | None) -> tuple[str, str | None]:
     rest = TERM.sub(lambda match: "~ 1 " if match[1] == "~" else "", formula)
     for other in OTHER_TERM.finditer(rest):
         if rest.count("(", 0, other.start()) == rest.count(")", 0, other.start()):
-            raise InvalidInput(f"{other[1]} cannot be fitted; the only random term is a level, as in (1|station)")
+            advice = "the only random term is a level, as in (1|station), but see `slopes`"
+            raise InvalidInput(f"{other[1]} cannot be fitted; {advice}")
     return rest, next(iter(named), None)
+
+
+def check_slopes(slopes: Sequence[str], knots: float | None, coefficients: Sequence[str]) -> None:
+    """Refuses `slopes` that are not among the mean's `coefficients`, or that come without `knots`."""
+    if bool(slopes) == (knots is None):
+        raise InvalidInput("give both `slopes` and `knots`, the step between their knots in the units of the range")
+    for name in slopes:
+        if name not in coefficients:
+            raise InvalidInput(f"the slope {name!r} must be among the mean's coefficients, {list(coefficients)}")

@@ -19,7 +19,7 @@ from . import bounds, cells, errors, extras, layers, longitudes, meanings, pollu
 from .cluster import Cluster, default_cluster
 from .covariance import Covariance, Nugget, Parameters, Point, is_table
 from .data import Data, choose_terms, prepare
-from .effects import RESERVED, split
+from .effects import RESERVED, check_slopes, split
 from .files import has_numbers
 from .fit import Fit
 from .kriging import krige
@@ -60,6 +60,8 @@ class Spec:
     effects: str | None = None
     transform: Transform | None = None
     reading: dict[str, Any] | None = None
+    slopes: Sequence[str] = ()
+    knots: float | None = None
 
 
 class Model:
@@ -93,6 +95,9 @@ class Model:
             where sites repeat in time.
         nugget_by: A column of labels that have a nugget each: `nugget`, `nugget2` and so
             on, in the order of `nugget_levels`.
+        slopes: Up to four of the mean's coefficients, by name, that vary smoothly over the map. Their variances are
+            `slope_variance`, `slope_variance2` and so on. They are added to `covariates`, but a formula must have them.
+        knots: The step between their knots, in the units of the range. There may be 1,000 knots in all.
         time: The column that a covariance in time reads, by default `time`, or those of the date and of the time
             of day. Dates are counted in days.
         centre: For "anisotropic" on the sphere, the longitude and latitude at which east and north are taken; by
@@ -136,6 +141,8 @@ class Model:
         replicate: str | None = None,
         effects: str | None = None,
         nugget_by: str | None = None,
+        slopes: Sequence[str] = (),
+        knots: float | None = None,
         time: str | Sequence[str] | None = None,
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
@@ -151,6 +158,9 @@ class Model:
     ) -> None:
         time = ",".join(time) if isinstance(time, Sequence) and not isinstance(time, str) else time
         listed = [covariates] if isinstance(covariates, str) else list(covariates)
+        slopes = [slopes] if isinstance(slopes, str) else list(slopes)
+        if slopes and not (isinstance(value, str) and "~" in value):
+            covariates = listed = listed + [name for name in slopes if name not in listed]
         axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
         expected = [*listed, *axes, *str(time or "time").split(","), replicate, noise, effects, nugget_by]
         options, pollutant, pair = options_of(missing, reading), None, value if isinstance(value, list) else []
@@ -180,12 +190,14 @@ class Model:
         self._pair_rows = kept if marks.pollutant else None
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
-        further = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame))}
+        further = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame)), "slopes": len(slopes)}
         besides = f"?{query}" if (query := urlencode({name: it for name, it in further.items() if it})) else ""
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
         value, listed = terms.response[0] if value is None else value, [] if pair else listed
         centre = None if centre is None else [float(degrees) for degrees in centre]
         spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform, options)
+        check_slopes(slopes, knots, prepared.covariates)
+        spec = replace(spec, slopes=slopes, knots=None if knots is None else float(knots))
         self._is_centred = centre is not None
         self._set_up(prepared, spec, cluster)
         self._resolve_centre()
@@ -205,7 +217,7 @@ class Model:
             data.axes.crs,
         )
         self.reml, self.precision, self.method, self.product = spec.reml, spec.precision, spec.method, spec.product
-        plain = Covariance(spec.covariance, partial(bounds.by_name, data, spec.transform))
+        plain = Covariance(spec.covariance, partial(bounds.by_name, data, spec.transform, spec.slopes))
         self.covariance = plain if spec.effects in (None, "none") else plain.with_effects or plain
         self.coefficient_names = ["intercept"] * data.terms.intercept + data.covariates
         mean = {"intercept": data.terms.intercept, "covariates": data.sent_covariates, "reml": spec.reml}
@@ -274,6 +286,9 @@ class Model:
         """What every request says about the rows, so that a fit, its folds and its maps are of one model."""
         reserved = {"effects": self._spec.effects} if self._spec.effects in RESERVED else {}
         fields = self._data.marks.fields | reserved | ({} if self.centre is None else {"centre": list(self.centre)})
+        if self._spec.slopes:
+            sent = dict(zip(self._data.covariates, self._data.sent_covariates, strict=True))
+            fields |= {"slopes": [sent[name] for name in self._spec.slopes], "knots": self._spec.knots}
         return fields | ({} if self.transform is None else {"transform": self.transform})
 
     @property
@@ -509,7 +524,7 @@ class Model:
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
         expected = "done", self.covariance.name, self._mean.get("mean")
-        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "transform"))
+        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "slopes", "knots", "transform"))
         if found != expected or not is_centred_alike or not is_alike or not self._is_data(json["dataset"]):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         self._learn_of_effects()
@@ -531,7 +546,7 @@ class Model:
         if "with_effects" not in self._spec.covariance:
             described = self.cluster.request("GET", f"/v1/covariances/{quote(self.covariance.name, safe='')}")
             self._spec = replace(self._spec, covariance=described)
-            self.covariance = Covariance(described, partial(bounds.by_name, self._data, self.transform))
+            self.covariance = Covariance(described, partial(bounds.by_name, self._data, self.transform, self._spec.slopes))
 
     def predict(
         self,
@@ -734,7 +749,8 @@ class Model:
     def _meaning(self) -> meanings.Meaning:
         """What its parameters mean. It asks no cluster, so that a saved fit can be loaded without one."""
         name, centre = self.covariance.name, self._spec.centre
-        model = {"covariance": None if name == "matern" else name, "transform": self.transform, "centre": centre and list(centre)}
+        model: meanings.Meaning = {"covariance": None if name == "matern" else name, "transform": self.transform, "centre": centre and list(centre)}
+        model |= {"slopes": [str(it) for it in self._spec.slopes], "knots": self._spec.knots}
         return meanings.of_data(self._data) | {field: it for field, it in model.items() if it}
 
     def _labelled(self, parameters: Parameters, meaning: meanings.Meaning) -> Parameters:

@@ -108,6 +108,7 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
     let data = Data::read(&options.data, &options.columns, &terms, &model)?;
     options.covariance.covariance = data.covariance(options.covariance.covariance.take());
     let model = options.covariance.model()?.with_kinds(data.marked.kinds()).map_err(invalid)?;
+    let model = api::with_slopes(model, &data.marks.slopes, data.columns.knots)?;
     let fixed = settings(&options.fix)?;
     let meaning = data.meaning(&model);
     // What is fixed beside a saved fit may well have been copied from it.
@@ -153,6 +154,8 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
         effects: data.effects(),
         nugget_by: data.marks.nugget_by.clone(),
         kinds: data.marked.kinds(),
+        slopes: data.marks.slopes.clone(),
+        knots: data.columns.knots,
         centre: data.marks.centre,
         name: options.data.file_name().map(|name| name.to_string_lossy().into()),
         data: Some(api::Opaque::of(&Reading {
@@ -289,10 +292,10 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
             "\n\nThe coefficients and the variances are those of log(value + shift). The log-likelihood is that of the values."
         });
         let reading = fit.data.as_ref().and_then(|data| data.read::<Reading>().ok());
-        let nuggets = reading.and_then(|it| it.columns.remark_on_nuggets());
-        let nuggets = nuggets.map_or(String::new(), |it| format!("\n\n{}", crate::terminal::printable(&it)));
+        let owners = reading.iter().flat_map(|it| [it.columns.remark_on_nuggets(), it.columns.remark_on_slopes()]).flatten();
+        let owners = String::from_iter(owners.map(|it| format!("\n\n{}", crate::terminal::printable(&it))));
         format!(
-            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{nuggets}{}",
+            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{owners}{}",
             count(fit.evaluations, "evaluation"),
             remarks(&fit.inference)
         )

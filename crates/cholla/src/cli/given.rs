@@ -69,7 +69,7 @@ impl GivenOptions {
 
     /// Whether the user said what the mean is.
     pub fn has_mean(&self) -> bool {
-        self.fit.is_some() || self.mean.any()
+        self.fit.is_some() || self.mean.any() || !self.columns.slopes.is_empty()
     }
 
     pub fn load(&self) -> Result<Given, Error> {

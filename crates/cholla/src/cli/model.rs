@@ -79,6 +79,7 @@ impl ParameterOptions {
         let model =
             api::Effects::added_to(None, model, given.get(covariance::EFFECT_VARIANCE.name).is_some())?;
         let model = model.with_kinds(Model::nuggets_among(given.iter().map(|it| it.0))).map_err(invalid)?;
+        let model = model.with_slopes(Model::slopes_among(given.iter().map(|it| it.0))).map_err(invalid)?;
         let shared = defaults.iter().filter(|(name, _)| model.index(name).is_ok());
         let model = model.with_some(shared.chain(given.iter())).map_err(invalid)?;
         model.validate().map(|()| model).map_err(invalid)

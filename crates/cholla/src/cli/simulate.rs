@@ -67,12 +67,16 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let spinner = progress::spinner("drawing the field");
     if let Some(path) = &options.like {
         let data = Data::read(path, &options.columns, &Terms::default(), &model)?;
+        model
+            .with_slopes(data.marks.slopes.len())
+            .and_then(|it| it.with_all(Parameters::from(&model).iter()))
+            .map_err(invalid)?;
         let mut draws = draws_like(&data.marked, model, options.draws.into(), seed).map_err(invalid)?;
         draws.iter_mut().flatten().for_each(|draw| *draw = model.to_value(*draw));
         drop(spinner);
         return print_columns(&draws).map_err(cannot("write the draws"));
     }
-    if model.has_indicators() {
+    if model.has_indicators() && model.effect_variance().is_some() {
         return Err(invalid(
             "random effects need rows that share a level; give a file of such rows with --like",
         ));

@@ -49,13 +49,22 @@ pub fn spare_normals((count, seed): (usize, u64)) -> impl Iterator<Item = Vec<f6
     std::iter::repeat_with(move || streams.iter_mut().map(Stream::normal).collect())
 }
 
-/// Adds random effects of this `variance` to the [draws](draws_at) from the same seed.
-pub(super) fn add_effects(draws: &mut [Vec<f64>], levels: &geometry::Numbering, variance: f64, seed: u64) {
-    let normals = Vec::from_iter(spare_normals((draws.len(), seed)).take(levels.count));
-    for (nth, draw) in draws.iter_mut().enumerate() {
-        draw.iter_mut()
-            .zip(&levels.of_row)
-            .for_each(|(sum, &level)| *sum += variance.sqrt() * normals[level as usize][nth]);
+/// Adds a model's random effects at these rows to the [draws](draws_at) from the same seed.
+pub(super) fn add_effects(draws: &mut [Vec<f64>], rows: &geometry::MarkedSites, model: &Model, seed: u64) {
+    let (mut spare, deviations) =
+        (spare_normals((draws.len(), seed)), model.block_variances().map(f64::sqrt));
+    let mut add = |row: usize, deviation: f64, normals: &[f64]| {
+        draws.iter_mut().zip(normals).for_each(|(draw, normal)| draw[row] += deviation * normal);
+    };
+    if let Some(levels) = model.effect_variance().map(|_| rows.levels()) {
+        let normals = Vec::from_iter(spare.by_ref().take(levels.count));
+        (0..).zip(levels.of_row).for_each(|(row, level)| add(row, deviations[0], &normals[level as usize]));
+    }
+    let normals = std::collections::BTreeMap::from_iter(rows.knots(usize::MAX).into_iter().zip(spare));
+    for row in 0..rows.sites().len() {
+        for (knot, loading) in rows.loadings(row) {
+            add(row, loading * deviations[1 + usize::from(knot.slope)], &normals[&knot]);
+        }
     }
 }
 

@@ -59,7 +59,7 @@ pub enum SimulationError {
     NoPanel,
     /// Its rows would lack a column.
     #[error(
-        "the model needs a column that says which nugget a row has; give a file of such rows with --like"
+        "several nuggets, and slopes, need rows with further columns; give a file of such rows with --like"
     )]
     NoColumns,
     /// There are no sites, or too many.
@@ -76,7 +76,7 @@ impl Simulation {
         }
         if self.model.is_of_panels() {
             return Err(SimulationError::NoPanel);
-        } else if self.model.kinds() > 1 {
+        } else if self.model.kinds() > 1 || self.model.slopes() > 0 {
             return Err(SimulationError::NoColumns);
         }
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
@@ -107,7 +107,7 @@ pub fn draws_like(
         return panel::draws_like(marked, model, count, seed);
     }
     let mut draws = draws_at(&marked.place(&model.metric())?, model, count, seed)?;
-    model.effect_variance().inspect(|&variance| add_effects(&mut draws, &marked.levels(), variance, seed));
+    add_effects(&mut draws, marked, &model, seed);
     Ok(draws)
 }
 

@@ -6,6 +6,7 @@
 
 mod centre;
 mod kinds;
+mod knots;
 mod labels;
 mod levels;
 mod matching;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 
 pub use centre::Centre;
 pub use kinds::{MOST_KINDS, compare_kinds};
+pub use knots::{Knot, MOST_SLOPES, knots_among};
 pub use levels::Numbering;
 pub use matching::NearMisses;
 pub use metric::{Anisotropy, Metric};
@@ -29,12 +31,13 @@ use tile::Intact;
 
 pub(crate) use self::centre::Directions;
 pub(crate) use self::kinds::Kinds;
+pub(crate) use self::knots::Loaded;
 use self::labels::labelled;
 pub(crate) use self::labels::{FirstUse, Labels, labelled_among};
 use self::metric::Extent;
 pub(crate) use self::repeats::Distinct;
 pub(crate) use self::spread::Spread;
-use crate::input::{Domain, coordinate, variance};
+use crate::input::{Domain, coordinate, measurement, variance};
 use crate::{Columns, DataError, Paged, Sites, Table};
 
 /// The column that a model in space and time reads.
@@ -51,6 +54,10 @@ pub struct Marks {
     pub effects: Option<String>,
     /// Each label in this column has a nugget of its own.
     pub nugget_by: Option<String>,
+    /// The columns whose coefficients vary over the map.
+    pub slopes: Vec<String>,
+    /// The step between their [knots](Knot), in the units of the range. It is zero without slopes.
+    pub knots: f64,
     /// Whether new sites may be of replicates that the data lacks.
     pub new_replicates: bool,
     /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
@@ -86,6 +93,8 @@ pub struct MarkedSites {
     groups: Option<Paged<u32>>,
     /// And those in the column that chooses the nugget.
     kinds: Option<Paged<u32>>,
+    /// The columns whose coefficients vary.
+    slopes: Vec<Paged<f64>>,
     schema: Arc<Schema>,
     /// For new sites: of them together with the dataset. It only bounds their rounding errors.
     joint_extent: Option<Extent>,
@@ -115,7 +124,10 @@ impl MarkedSites {
             .map(|name| name.as_ref().map(labels).transpose());
         let ranked = |((all, labels), name): ((_, _), &String)| Kinds::of(&labels, name).map(|it| (all, it));
         let kinds = kinds?.zip(marks.nugget_by.as_ref()).map(ranked).transpose()?;
-        Ok(Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], kinds, marks.clone()))
+        let slopes = marks.slopes.iter().map(|name| column(name, measurement).map(Paged::from));
+        let rows =
+            Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], kinds, marks.clone());
+        Ok(Self { slopes: slopes.collect::<Result<_, _>>()?, ..rows })
     }
 
     /// Sites of one replicate, with a time for each or for none.
@@ -147,6 +159,7 @@ impl MarkedSites {
             replicates,
             groups: groups.map(Paged::from),
             kinds: kinds.map(Paged::from),
+            slopes: Vec::new(),
             schema: Arc::new(schema),
             joint_extent: None,
         }
@@ -159,7 +172,9 @@ impl MarkedSites {
         let numbered = |name: &String| labels.of_new_sites(name, columns.column(name)?, marks.new_replicates);
         let effects = marks.effects.as_ref().filter(|name| columns.0.contains_key(*name));
         let groups = effects.map(|name| groups.of_new_sites(name, columns.column(name)?, true));
+        let slope = |name: &String| Ok(columns.column_within(name, measurement)?.to_vec().into());
         Ok(Self {
+            slopes: marks.slopes.iter().map(slope).collect::<Result<_, DataError>>()?,
             groups: groups.transpose()?.map(Paged::from),
             kinds: None,
             replicates: marks.replicate.as_ref().map(numbered).transpose()?.map(Paged::from),
@@ -215,6 +230,7 @@ impl MarkedSites {
             replicates: self.replicates.as_ref().map(|all| selected(all, indices).into()),
             groups: self.groups.as_ref().map(|all| selected(all, indices).into()),
             kinds: self.kinds.as_ref().map(|all| selected(all, indices).into()),
+            slopes: self.slopes.iter().map(|all| selected(all, indices).into()).collect(),
             schema: self.schema.clone(),
             joint_extent: self.joint_extent,
         }
@@ -228,5 +244,6 @@ impl Intact for MarkedSites {
             && self.replicates.is_intact()
             && self.groups.is_intact()
             && self.kinds.is_intact()
+            && self.slopes.is_intact()
     }
 }

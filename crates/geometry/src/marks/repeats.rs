@@ -1,11 +1,11 @@
 //! Finding the rows that were measured at one place. A *station* is all the rows with one site, time and replicate,
-//! with one kind, and with one label if they have random effects by label.
+//! with one kind, and with the same loadings on any random effects: one label, and one value in the column of each slope.
 
 use std::collections::HashSet;
 
 use super::MarkedSites;
-use crate::Sites;
 use crate::hashing::hash;
+use crate::{Paged, Sites};
 
 /// Estimates how many different sites there are among some, in one pass and little memory. It keeps only the hashes that
 /// begin with `zeros` zero bits, so each stands for `2^zeros` sites.
@@ -71,11 +71,17 @@ impl Sites {
 impl MarkedSites {
     /// For each row, the first row of its station. Rows are compared as they were given, so no metric changes this.
     pub fn first_repeats(&self) -> Vec<u32> {
+        self.first_repeats_with(&self.slopes)
+    }
+
+    /// The same for rows that have these `slopes`.
+    pub(crate) fn first_repeats_with(&self, slopes: &[Paged<f64>]) -> Vec<u32> {
         let key = |row: u32| {
             let time = self.times.iter().map(move |times| bits(times[row as usize]));
             let labels = [&self.replicates, &self.groups, &self.kinds].into_iter().flatten();
             let labels = labels.map(move |all| u64::from(all[row as usize]));
-            self.sites.coordinates(row as usize).map(bits).chain(time).chain(labels)
+            let slopes = slopes.iter().map(move |all| bits(all[row as usize]));
+            self.sites.coordinates(row as usize).map(bits).chain(time).chain(labels).chain(slopes)
         };
         let mut rows: Vec<_> = (0..self.sites.len() as u32).map(|row| (hash(key(row)), row)).collect();
         rows.sort_unstable();

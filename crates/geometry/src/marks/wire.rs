@@ -18,6 +18,7 @@ struct Sent {
     replicates: Option<Paged<u32>>,
     groups: Option<Paged<u32>>,
     kinds: (Option<Paged<u32>>, Kinds),
+    slopes: Vec<Paged<f64>>,
     marks: Marks,
     centre: Option<Centre>,
     extent: Extent,
@@ -44,13 +45,15 @@ impl Serialize for MarkedSites {
             (sites.noise().map(|all| all.to_vec()), marks.clone(), *centre, *extent);
         let (times, replicates, groups) = (self.times.clone(), self.replicates.clone(), self.groups.clone());
         let kinds = (self.kinds.clone(), self.schema.kinds.clone());
-        Sent { places, noise, times, replicates, groups, kinds, marks, centre, extent }.serialize(serializer)
+        let slopes = self.slopes.clone();
+        Sent { places, noise, times, replicates, groups, kinds, slopes, marks, centre, extent }
+            .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for MarkedSites {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Sent { places, noise, times, replicates, groups, kinds, marks, centre, extent } =
+        let Sent { places, noise, times, replicates, groups, kinds, slopes, marks, centre, extent } =
             Sent::deserialize(deserializer)?;
         let (kinds, of_kinds) = kinds;
         let sites = match places {
@@ -60,7 +63,13 @@ impl<'de> Deserialize<'de> for MarkedSites {
         };
         let numbers = [noise.as_deref(), times.as_deref()].map(|all| all.map(<[_]>::len));
         let labels = [&replicates, &groups, &kinds].map(|all| all.as_deref().map(<[_]>::len));
-        if numbers.into_iter().chain(labels).flatten().any(|length| length != sites.len()) {
+        if numbers
+            .into_iter()
+            .chain(labels)
+            .flatten()
+            .chain(slopes.iter().map(Paged::len))
+            .any(|length| length != sites.len())
+        {
             return Err(serde::de::Error::custom("a mark must be given for each site"));
         }
         let schema = Arc::new(Schema {
@@ -77,6 +86,7 @@ impl<'de> Deserialize<'de> for MarkedSites {
             replicates,
             groups,
             kinds,
+            slopes,
             schema,
             joint_extent: None,
         })

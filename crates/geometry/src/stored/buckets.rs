@@ -82,7 +82,7 @@ impl Record for Bucket {
         if recipe.moves_sites() {
             given.change(|rows| rows.move_to(&placed));
         }
-        let (first, mut findings) = (marked.first_repeats(), Findings::NONE);
+        let (first, mut findings) = (marked.first_repeats_with(&given.slopes()), Findings::NONE);
         let rows = merged(&given, &first, &mut findings.second_least);
         if rows.sites() < rows.count() || recipe.marks.effects.is_some() || recipe.metric.nuggets > 1 {
             let in_file = given.in_file();

@@ -306,13 +306,14 @@ impl Form {
     /// Stands for the dataset as it was placed. It has no values and no other columns.
     pub fn dataset(&self) -> Dataset {
         let (recipe, numbered) = (&self.store.recipe, Numbered::of(&self.store).expect("it has been opened"));
-        let placement = (recipe.moves_sites() || self.effects > 0).then(|| {
-            let (Numbered { labels, levels, .. }, spread) = (numbered, Overview::of(&self.store).spread);
-            (
-                Arc::new(spread.stand_in(&recipe.marks, self.findings.separation, labels, &levels)),
-                recipe.metric,
-            )
-        });
+        let placement =
+            (recipe.moves_sites() || self.effects > 0 || !recipe.marks.slopes.is_empty()).then(|| {
+                let (Numbered { labels, levels, .. }, spread) = (numbered, Overview::of(&self.store).spread);
+                (
+                    Arc::new(spread.stand_in(&recipe.marks, self.findings.separation, labels, &levels)),
+                    recipe.metric,
+                )
+            });
         Dataset::of_stored(self.unpadded_sites(), &self.axes, placement)
     }
 

@@ -6,13 +6,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Recipe;
 use crate::hashing::hash;
+use crate::marks::Loaded;
 use crate::order::Site;
-use crate::{PARTS, Sites};
+use crate::{Knot, PARTS, Paged, Sites};
 
 /// A row begins with its number in the file, from 0, and its value.
 const SITE: usize = 2;
 
-/// What a row has after those: the parts of its site, its degrees, its covariates, its noise, and its labels.
+/// What a row has after those: the parts of its site, its degrees, its covariates, its noise, its slopes, and its labels.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Layout {
     /// There is room for those of the placed site.
@@ -20,6 +21,8 @@ pub(super) struct Layout {
     pub is_geographic: bool,
     covariates: usize,
     has_noise: bool,
+    /// If there are any, the first two coordinates follow them, as they were given.
+    slopes: usize,
     /// A replicate, a level of the random effects, and a kind.
     has_labels: [bool; 3],
 }
@@ -33,6 +36,7 @@ impl Layout {
             is_geographic,
             covariates: covariates.len(),
             has_noise: marks.noise.is_some(),
+            slopes: marks.slopes.len(),
             has_labels: [&marks.replicate, &marks.effects, &marks.nugget_by].map(Option::is_some),
         }
     }
@@ -40,6 +44,11 @@ impl Layout {
     fn covariates(self) -> Range<usize> {
         let first = SITE + self.parts + 2 * usize::from(self.is_geographic);
         first..first + self.covariates
+    }
+
+    fn slopes(self) -> Range<usize> {
+        let first = self.covariates().end + usize::from(self.has_noise);
+        first..first + self.slopes
     }
 
     /// The columns of the labels that it has.
@@ -54,7 +63,7 @@ impl Layout {
     /// The column that follows those of the first so many labels.
     fn after_labels(self, count: usize) -> usize {
         let labels = self.has_labels[..count].iter().filter(|&&has| has).count();
-        self.covariates().end + usize::from(self.has_noise) + labels
+        self.slopes().end + 2 * usize::from(self.slopes > 0) + labels
     }
 }
 
@@ -112,6 +121,22 @@ impl Rows {
     /// The known noise of each.
     pub fn noise(&self) -> Option<Vec<f64>> {
         self.layout.has_noise.then(|| self.column(self.layout.covariates().end))
+    }
+
+    /// Each column whose coefficient varies.
+    pub(super) fn slopes(&self) -> Vec<Paged<f64>> {
+        self.layout.slopes().map(|column| self.column(column).into()).collect()
+    }
+
+    /// The [loadings](crate::MarkedSites::loadings) of each row, on knots that are a `step` apart. They must have slopes.
+    pub fn loadings(&self, step: f64) -> impl Iterator<Item = Vec<(Knot, f64)>> {
+        let (slopes, replicates) = (self.layout.slopes(), self.layout.labels()[0]);
+        self.each().map(move |row| {
+            let (place, replicate) =
+                ([row[slopes.end], row[slopes.end + 1]], replicates.map_or(0, |it| row[it] as u32));
+            let loaded = Loaded { place, is_geographic: self.layout.is_geographic, replicate };
+            loaded.loadings(step, row[slopes.clone()].iter().copied())
+        })
     }
 
     /// The [kind](Sites::kind) of each site. All the rows of a station have one.

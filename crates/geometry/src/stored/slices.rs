@@ -88,6 +88,9 @@ impl Slice {
         if let Some(name) = &marks.noise {
             wanted.push((find(&header, name)?, variance));
         }
+        for name in &marks.slopes {
+            wanted.push((find(&header, name)?, measurement));
+        }
         let layout = Layout::new(recipe, axes.len(), axes[0].0 == "lon");
         if marks.centre.is_some() && !layout.is_geographic {
             return Err(DataError::CentreInPlane);
@@ -106,6 +109,7 @@ impl Slice {
                     numbers.extend((0..layout.parts).map(|part| given.get(part).unwrap_or(&0.0)));
                 }
                 numbers.extend(&rest[1..]);
+                numbers.extend(if marks.slopes.is_empty() { &[] } else { &given[..2] });
                 numbers.resize(end, 0.0);
             }
             row += 1;

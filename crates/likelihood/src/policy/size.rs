@@ -1,6 +1,6 @@
 //! How large a problem is, which can differ from its number of rows, and the attempts that only count that.
 
-use covariance::{MAX_LEVELS, MAX_STATIONS, MeanError};
+use covariance::MAX_STATIONS;
 use geometry::{Census, Marks};
 use method::{Budget, PanelSize};
 use problem::Problem;
@@ -17,7 +17,7 @@ pub(crate) struct Size {
     pub stations: Option<usize>,
     /// The fewest that they may make, if that depends on their times or labels and is not known.
     pub fewest_stations: Option<usize>,
-    /// How many levels its random effects have, once they are counted.
+    /// How many levels and knots its random effects have, once they are counted.
     pub levels: usize,
     /// Its rows as a panel, once they are counted.
     pub panel: PanelSize,
@@ -46,12 +46,12 @@ impl Attempt {
         }
         // This allows for the error of the estimate.
         let sites = ((rows - repeats) as f64 * 1.05) as usize;
-        let Marks { replicate, effects, nugget_by, .. } = &request.marks;
+        let Marks { replicate, effects, nugget_by, slopes, .. } = &request.marks;
         let has_labels = replicate.is_some() || effects.is_some() || nugget_by.is_some();
-        let goes_by_site = !has_labels && !request.model.has_time();
+        let goes_by_site = !has_labels && slopes.is_empty() && !request.model.has_time();
         let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
         let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
-        let only_counts = request.model.effect_variance().is_some();
+        let only_counts = request.model.has_indicators();
         let first = Self::first(request, stations.unwrap_or(rows));
         Self { size: Size { stations, fewest_stations, only_counts, ..first.size }, ..first }
     }
@@ -98,10 +98,8 @@ impl Attempt {
         if next.size.stations.is_none() && self.request.model.nugget_range()[0] == 0.0 {
             super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem), &self.request.model)?;
         }
-        let levels = self.request.model.effect_variance().map(|_| problem.levels(&self.request.marks));
-        next.size.levels = levels.transpose().map_err(MeanError::Data)?.map_or(0, |it| it.0);
-        if next.size.levels > MAX_LEVELS {
-            return Err(MeanError::TooManyLevels(next.size.levels).into());
+        if self.request.model.has_indicators() {
+            next.size.levels = problem.count_effects(&self.request.model, &self.request.marks)?;
         }
         Ok(Some(next))
     }

@@ -12,7 +12,7 @@ use crate::common::{Trial, far_field, multiscale};
 use crate::members::Members;
 use crate::{assert_agree, whole};
 
-const MODELS: [&str; 7] = [
+const MODELS: [&str; 9] = [
     "noise flagged",
     "anisotropic sphere replicate",
     "stations logs",
@@ -20,6 +20,8 @@ const MODELS: [&str; 7] = [
     "replicate effects",
     "kinds",
     "stations kinds noise logs",
+    "slopes kinds",
+    "slopes sphere stations replicate effects",
 ];
 
 fn case(features: &str, sites: usize) -> (String, Request) {
@@ -30,6 +32,7 @@ fn case(features: &str, sites: usize) -> (String, Request) {
     for row in 0..if has("stations") { 2 * sites } else { sites } {
         let site = if row < sites { row } else { rng.random_range(0..sites) };
         let ([x, y], [error, height, noise]) = (places[site], rng.random::<[f64; 3]>());
+        let height = if has("slopes") { x * y + f64::from(row % 11 == 0) } else { height };
         let wild = if has("flagged") && row % 500 == 0 { 1e6 } else { 1.0 };
         let value = 4.0 + (9.0 * x).sin() * (5.0 * y).cos() + height + error * wild;
         let (noise, kind) = (0.1 * noise * wild * wild, if row % 7 == 3 { "cheap" } else { "reference" });
@@ -47,6 +50,9 @@ fn case(features: &str, sites: usize) -> (String, Request) {
     if has("kinds") {
         model = model.with_kinds(2).unwrap().with("nugget2", 0.4);
     }
+    if has("slopes") {
+        model = model.with_slopes(1).unwrap().with("slope_variance", 0.3);
+    }
     let column = |feature, name: &str| has(feature).then(|| name.into());
     let (noise, replicate, effects) =
         (column("noise", "noise"), column("replicate", "day"), column("effects", "group"));
@@ -56,6 +62,8 @@ fn case(features: &str, sites: usize) -> (String, Request) {
             replicate,
             effects,
             nugget_by: column("kinds", "kind"),
+            slopes: Vec::from_iter(column("slopes", "height")),
+            knots: f64::from(has("slopes")) * if has("sphere") { 200.0 } else { 0.7 },
             checks_labels: true,
             ..Marks::default()
         },

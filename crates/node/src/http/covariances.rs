@@ -21,6 +21,8 @@ pub struct Besides {
     transform: Option<Transform>,
     /// Adds a nugget for each of so many levels of `nugget_by`.
     nuggets: Option<usize>,
+    /// Adds a variance for each of so many `slopes`.
+    slopes: Option<usize>,
 }
 
 /// The parameters that go with one value of a `covariance` field.
@@ -32,5 +34,6 @@ pub async fn describe_covariance(
     Query(besides): Query<Besides>,
 ) -> Reply<Covariance> {
     let model = api::model_named(Some(&name), besides.transform)?.with_kinds(besides.nuggets.unwrap_or(1));
+    let model = model.and_then(|it| it.with_slopes(besides.slopes.unwrap_or(0)));
     Ok(Json(Covariance::from(&model.map_err(api::invalid)?)))
 }

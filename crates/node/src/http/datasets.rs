@@ -127,7 +127,12 @@ pub fn refuse_doubted(
     marks: &geometry::Marks,
 ) -> Result<(), Error> {
     let labels = [&marks.replicate, &marks.effects, &marks.nugget_by].into_iter().flatten();
-    refuse_doubted_among(doubts, model, mean, &Vec::from_iter(labels.map(|it| table::as_labels(it))))
+    refuse_doubted_among(
+        doubts,
+        model,
+        mean,
+        &Vec::from_iter(labels.map(|it| table::as_labels(it)).chain(marks.slopes.iter().cloned())),
+    )
 }
 
 /// The same for the covariates, the times, and these `others`.

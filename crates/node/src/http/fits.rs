@@ -314,6 +314,8 @@ fn outline(fit: &ledger::Fit) -> Fit {
         replicate: None,
         effects: None,
         nugget_by: None,
+        slopes: Vec::new(),
+        knots: None,
         centre: None,
         data: None,
         parameters: None,
@@ -330,13 +332,36 @@ fn outline(fit: &ledger::Fit) -> Fit {
 
 fn show(fit: &ledger::Fit) -> Result<Fit, Error> {
     let spec = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-    let Optimize { transform, noise, replicate, effects, nugget_by, centre, data, mean, name, .. } =
-        spec.unwrap_or_default();
+    let Optimize {
+        transform,
+        noise,
+        replicate,
+        effects,
+        nugget_by,
+        slopes,
+        knots,
+        centre,
+        data,
+        mean,
+        name,
+        ..
+    } = spec.unwrap_or_default();
     let effects = effects.filter(|it| *it != Effects::Automatic);
     // It says whether the best log-likelihood so far is a restricted one.
     let inference = api::Inference { mean, ..Default::default() };
-    let open =
-        Fit { transform, noise, replicate, effects, nugget_by, centre, data, inference, ..outline(fit) };
+    let open = Fit {
+        transform,
+        noise,
+        replicate,
+        effects,
+        nugget_by,
+        slopes,
+        knots,
+        centre,
+        data,
+        inference,
+        ..outline(fit)
+    };
     Ok(match &fit.state {
         ledger::FitState::Open if fit.spec.is_none() => open,
         ledger::FitState::Open => {

@@ -1,7 +1,7 @@
 //! The most that reading and preparing a dataset take on one node. The forecasts of `likelihood` have the rest of an
 //! evaluation. These are counted from the arrays that are made, for sites on the sphere, which take most.
 
-use covariance::MAX_LEVELS;
+use covariance::{MAX_KNOTS, MAX_LEVELS};
 use geometry::Marks;
 use likelihood::{Attempt, Places, Request};
 
@@ -27,6 +27,8 @@ const SITE: u64 = 88;
 const MERGED: u64 = SITE + 48;
 /// A row that has a label of its own, in a table that has just grown.
 const LABEL: u64 = 160;
+/// A row's loadings on the knots of one slope.
+const SLOPE: u64 = 200;
 /// A new site beside its covariates: its coordinates as read, as placed and as ordered, and its results.
 const NEW_SITE: u64 = 240;
 /// What a group of new sites takes while it is predicted. Maps were measured at up to 33 MiB beyond their forecasts.
@@ -76,7 +78,8 @@ fn design(n: usize, terms: usize) -> u64 {
 }
 
 fn labels(n: usize, marks: &Marks) -> u64 {
-    marks.replicate.iter().chain(&marks.effects).chain(&marks.nugget_by).map(|_| LABEL * n as u64).sum()
+    let labels = marks.replicate.iter().chain(&marks.effects).chain(&marks.nugget_by).count();
+    (LABEL * labels as u64 + SLOPE * marks.slopes.len() as u64) * n as u64
 }
 
 /// The threads that work on a node's `rows` of a stored form, of the `most` that a node with so much memory for `work` has.
@@ -168,7 +171,9 @@ fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
     let (terms, marks) = (searched_terms(options), &options.marks());
     let may_have_effects = options.effects == Some(api::Effects::Automatic)
         || options.model().is_ok_and(|model| model.effect_variance().is_some());
-    let share_of_levels = if may_have_effects { n.min(MAX_LEVELS) as f64 / MAX_LEVELS as f64 } else { 0.0 };
+    // A row has nine knots for each slope.
+    let (levels, knots) = (if may_have_effects { n.min(MAX_LEVELS) } else { 0 }, 9 * n * marks.slopes.len());
+    let share_of_levels = (levels + knots).min(MAX_KNOTS) as f64 / MAX_LEVELS as f64;
     let (rows, threads) = (n as u64, threads.min(n.div_ceil(32)) as u64);
     let sums = VECCHIA_SUMS.min(rows * 8 * (terms as u64 + 1).pow(2));
     check(n, terms, marks)

@@ -1,7 +1,7 @@
 //! Whether a fit has random effects, and where it looks for their variance.
 
 use api::{Code, Effects, Error, Optimize, Parameters};
-use covariance::{EFFECT_VARIANCE, MAX_LEVELS, Model, Role, Search, Transform, too_many_sites};
+use covariance::{EFFECT_VARIANCE, MAX_LEVELS, Model, Parameter, Role, Search, Transform, too_many_sites};
 use geometry::MarkedSites;
 
 use super::{Component, SpecialCase};
@@ -48,7 +48,7 @@ impl Component for RandomEffects {
     }
 
     /// The data show their variance only together with the error of a level's mean, so that is its offset.
-    fn search(&self, role: Role, start: f64, scales: &Scales) -> Option<Search> {
+    fn search(&self, &Parameter { role, .. }: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
         let transform = Transform::Offset(scales.mean_square * scales.levels_a_row);
         (role == Role::Effect).then_some(Search {
             start,
@@ -68,7 +68,7 @@ impl Component for RandomEffects {
         })
     }
 
-    fn meaning_of_bound(&self, role: Role, is_low: bool) -> Option<&'static str> {
+    fn meaning_of_bound(&self, &Parameter { role, .. }: &Parameter, is_low: bool) -> Option<&'static str> {
         (role == Role::Effect && is_low).then_some(": the data show no effects")
     }
 }

@@ -10,10 +10,11 @@ pub mod panel;
 mod pollutants;
 pub mod seeds;
 mod shift;
+mod slopes;
 mod spacetime;
 
 use api::{Error, Parameters};
-use covariance::{Model, Role, Search};
+use covariance::{Model, Parameter, Search};
 
 pub use self::anisotropy::NARROW;
 use self::seeds::Ladder;
@@ -22,14 +23,15 @@ use crate::scales::Scales;
 /// In diameters. Values that were not centred have their maximum far out, or at no finite range.
 pub const LONGEST_RANGE: f64 = 1e6;
 
-/// In the order of their parameters, in which each amends the guess of those before it.
-const ALL: [&dyn Component; 9] = [
+/// Each amends the guess of those before it. The first that states a parameter's bounds has its way.
+const ALL: [&dyn Component; 10] = [
     &nested::Nested,
     &anisotropy::Anisotropy,
     &spacetime::Spacetime,
     &panel::Fields,
     &panel::Network,
     &pollutants::Pollutants,
+    &slopes::Slopes,
     &effects::RandomEffects,
     &panel::Nuggets,
     &shift::Shift,
@@ -49,8 +51,8 @@ pub trait Component {
         Ok(guess)
     }
 
-    /// The bounds and the scale of its own parameter with this `role`, which starts at `value`.
-    fn search(&self, _role: Role, _value: f64, _scales: &Scales) -> Option<Search> {
+    /// The bounds and the scale of one of its own parameters, which starts at `value`.
+    fn search(&self, _parameter: &Parameter, _value: f64, _scales: &Scales) -> Option<Search> {
         None
     }
 
@@ -59,8 +61,8 @@ pub trait Component {
         1.0
     }
 
-    /// The end of the warning about a parameter with this `role` that is at a bound, if this component gives that a meaning.
-    fn meaning_of_bound(&self, _role: Role, _is_low: bool) -> Option<&'static str> {
+    /// The end of the warning about a parameter that is at a bound, if this component gives that a meaning.
+    fn meaning_of_bound(&self, _parameter: &Parameter, _is_low: bool) -> Option<&'static str> {
         None
     }
 

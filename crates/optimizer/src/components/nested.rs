@@ -1,7 +1,7 @@
 //! The starts and the bounds of a second field.
 
 use api::{Error, Parameters};
-use covariance::{Extension, Model, Role, Search, Transform};
+use covariance::{Extension, Model, Parameter, Role, Search, Transform};
 
 use super::seeds::{Ladder, SHAPES, reaching, rungs, shaped};
 use super::{Component, Freedom};
@@ -21,12 +21,12 @@ impl Component for Nested {
         Ok(guess.with("variance", half).with("range", short).with("variance2", half).with("range2", long))
     }
 
-    fn search(&self, role: Role, start: f64, scales: &Scales) -> Option<Search> {
+    fn search(&self, &Parameter { role, .. }: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
         let (least, most) = (scales.least_variance(), scales.greatest_variance());
         (role == Role::Variance).then_some(Search { start, least, most, transform: Transform::Log })
     }
 
-    fn meaning_of_bound(&self, role: Role, _: bool) -> Option<&'static str> {
+    fn meaning_of_bound(&self, &Parameter { role, .. }: &Parameter, _: bool) -> Option<&'static str> {
         (role == Role::Range).then_some(": one field may be enough")
     }
 

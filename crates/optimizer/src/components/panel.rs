@@ -1,7 +1,9 @@
 //! The starts of a network's further terms, and of further nuggets. Their bounds are those of random effects, and of a range in time.
 
 use api::{Error, Parameters, invalid};
-use covariance::{Extension, Irregularity, MAX_STATIONS, Model, Role, Search, TooManyStations, Transform};
+use covariance::{
+    Extension, Irregularity, MAX_STATIONS, Model, Parameter, Role, Search, TooManyStations, Transform,
+};
 use geometry::{MarkedSites, Panel};
 
 use super::Component;
@@ -104,7 +106,7 @@ impl Component for Network {
             .with("drift_range", range))
     }
 
-    fn meaning_of_bound(&self, role: Role, is_low: bool) -> Option<&'static str> {
+    fn meaning_of_bound(&self, &Parameter { role, .. }: &Parameter, is_low: bool) -> Option<&'static str> {
         (role == Role::Effect && is_low).then_some(": the data do not show that term")
     }
 
@@ -138,7 +140,7 @@ impl Component for Nuggets {
     }
 
     /// The likelihood is about quadratic in the logarithm of a nugget, until that is small beside the field's changes.
-    fn search(&self, role: Role, start: f64, scales: &Scales) -> Option<Search> {
+    fn search(&self, &Parameter { role, .. }: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
         let transform = Transform::Offset(LEAST_OFFSET * scales.mean_square);
         (role == Role::Effect).then_some(Search {
             start,

@@ -1,7 +1,7 @@
 //! The start of a model of two pollutants, whose units may be far apart.
 
 use api::{Error, Parameters, invalid};
-use covariance::{Extension, Model, Role, Search, Transform};
+use covariance::{Extension, Model, Parameter, Role, Search, Transform};
 
 use super::Component;
 use crate::scales::Scales;
@@ -25,7 +25,7 @@ impl Component for Pollutants {
     }
 
     /// The second nugget is not in the unit of the other variances, so each goes by its own start.
-    fn search(&self, role: Role, start: f64, scales: &Scales) -> Option<Search> {
+    fn search(&self, &Parameter { role, .. }: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
         let (most, transform) = (
             scales.greatest_variance() * scales.second_pollutant.max(1.0),
             Transform::Offset(OFFSET * start),

@@ -1,7 +1,7 @@
 //! The starts and the bounds of a range in time.
 
 use api::{Error, Parameters, invalid};
-use covariance::{Extension, Model, Role, Search, Transform};
+use covariance::{Extension, Model, Parameter, Role, Search, Transform};
 
 use super::seeds::{self, Ladder, rungs, stretched};
 use super::{Component, Freedom, LONGEST_RANGE};
@@ -30,7 +30,7 @@ impl Component for Spacetime {
         Ok(guess.with("time_range", (scales.duration / 15.0 * step).sqrt().max(step)))
     }
 
-    fn search(&self, role: Role, start: f64, scales: &Scales) -> Option<Search> {
+    fn search(&self, &Parameter { role, .. }: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
         let [least, most] = bounds(scales);
         (role == Role::TimeRange).then_some(Search { start, least, most, transform: Transform::Log })
     }

@@ -136,7 +136,10 @@ impl<'a> Survey<'a> {
         // The grid of a single isotropic field is the same round any base.
         let is_plain = !guess.has(Extension::Nested)
             && survey.space.parameters().iter().all(|&it| {
-                guess.field_of(it).0 == 0 || guess.kind_of(it).is_some() || guess.role(it) == Role::Shift
+                guess.field_of(it).0 == 0
+                    || guess.kind_of(it).is_some()
+                    || guess.block_of(it) > Some(0)
+                    || guess.role(it) == Role::Shift
             });
         for _ in 0..if is_plain { 1 } else { PASSES.0 } {
             let before = survey.height();

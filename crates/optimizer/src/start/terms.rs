@@ -6,8 +6,10 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use covariance::{Covariance, Design, Extension, Logs, Model, NoLogarithm, Role, Untransformed, Vector};
-use geometry::{MarkedSites, Numbering, Sites};
+use covariance::{
+    Blocks, Covariance, Design, Extension, Logs, Model, NoLogarithm, Role, Untransformed, Vector,
+};
+use geometry::{Knot, MarkedSites, Numbering, Sites};
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use tile::{BLANK, Lower, PANEL, Square, Squares, vectorized};
@@ -30,6 +32,8 @@ pub struct Rows {
     pub vectors: Vec<Entries>,
     /// Empty if the model has no random effects.
     pub levels: Numbering,
+    /// Those of any slopes, in order. Their effects follow those of the levels.
+    pub knots: Vec<Knot>,
     /// For a model of logarithms: the values themselves, and the row of each site among them.
     #[serde(skip)]
     logs: Option<(Arc<Untransformed>, Vec<u32>)>,
@@ -108,6 +112,7 @@ impl Rows {
         Self {
             vectors: vectors.collect(),
             levels: if has_effects { marked.levels() } else { Numbering::default() },
+            knots: marked.knots(usize::MAX),
             logs: design.logs().map(|logs| (logs.given().clone(), order)),
             marked,
         }
@@ -117,12 +122,31 @@ impl Rows {
         self.marked.sites().len()
     }
 
+    /// How many random effects they have in all.
+    pub fn effects(&self) -> usize {
+        self.levels.count + self.knots.len()
+    }
+
+    pub fn blocks(&self) -> Blocks {
+        Blocks::of(self.levels.count, &self.knots)
+    }
+
+    /// The places of a row's random effects among all, each with the row's loading on it.
+    fn loadings(&self, row: usize) -> impl Iterator<Item = (usize, f64)> {
+        let place =
+            |(knot, loading)| Some((self.levels.count + self.knots.binary_search(&knot).ok()?, loading));
+        let level = self.levels.of_row.get(row).map(|&level| (level as usize, 1.0));
+        level.into_iter().chain(self.marked.loadings(row).into_iter().filter_map(place))
+    }
+
     /// Whether these rows, which another node has sent, have all that the `terms` read.
     pub fn serve(&self, terms: &[Term]) -> bool {
         let (rows, Numbering { of_row, count }) = (self.len(), &self.levels);
         let are_below = |all: &[u32], limit: usize| all.iter().all(|&it| (it as usize) < limit);
         let is_full = |entries: &Entries| !matches!(entries, Entries::Listed(all) if all.len() != rows);
-        let has_levels = *count <= covariance::MAX_LEVELS && are_below(of_row, *count);
+        let has_levels = *count <= covariance::MAX_LEVELS
+            && self.effects() <= covariance::MAX_KNOTS
+            && are_below(of_row, *count);
         let has_vectors = !self.vectors.is_empty() && self.vectors.iter().all(is_full);
         let is_served = |term: &Term| term.given < term.sites.len() && are_below(&term.sites, rows);
         has_levels && has_vectors && terms.iter().all(is_served)
@@ -164,6 +188,7 @@ impl Rows {
                 .map(|all| Entries::of(kept.iter().map(|&site| all.at(site as usize))))
                 .collect(),
             levels: Numbering { of_row, count: self.levels.count },
+            knots: self.knots.clone(),
             logs: None,
         };
         let terms = terms.iter().map(|term| Term { sites: term.sites.iter().map(place).collect(), ..*term });
@@ -199,7 +224,7 @@ impl Prepared {
 
     /// The sums of no terms.
     pub fn zeros(&self, rows: &Rows) -> Sums {
-        let count = rows.levels.count + rows.vectors.len() + usize::from(self.has_slopes);
+        let count = rows.effects() + rows.vectors.len() + usize::from(self.has_slopes);
         Sums::zeros(Vec::from_iter(0..count), self.derivatives.len())
     }
 
@@ -267,18 +292,20 @@ impl Term {
         })
     }
 
-    /// The indicators of the levels that it meets, the mean's basis, the residual, and for the gradient by a shift the
+    /// The loadings on the effects that it meets, the mean's basis, the residual, and for the gradient by a shift the
     /// slopes; with sums that have room for them.
     fn vectors(&self, rows: &Rows, model: &Prepared) -> (Sums, Vec<Column>) {
-        let (sites, levels) = (self.sites.iter().map(|&site| site as usize), &rows.levels);
-        let of_site = sites.clone().filter_map(|site| levels.of_row.get(site)).map(|&level| level as usize);
-        let met = of_site.clone().sorted_unstable().dedup().collect_vec();
+        let sites = self.sites.iter().map(|&site| site as usize);
+        let of_site = |(nth, site)| rows.loadings(site).map(move |(effect, loading)| (effect, nth, loading));
+        let loadings =
+            sites.clone().enumerate().flat_map(of_site).sorted_unstable_by_key(|it| it.0).collect_vec();
+        let met = loadings.iter().map(|it| it.0).dedup().collect_vec();
         let (count, length) =
             (rows.vectors.len() + usize::from(model.has_slopes), self.sites.len().div_ceil(PANEL));
         let mut all = vec![[0.0; PANEL]; (met.len() + count) * length];
         let mut vectors = all.chunks_mut(length).map(|vector| vector.as_flattened_mut());
-        for (&level, vector) in met.iter().zip(&mut vectors) {
-            vector.iter_mut().zip(of_site.clone()).for_each(|(entry, own)| *entry = f64::from(own == level));
+        for (own, vector) in loadings.chunk_by(|a, b| a.0 == b.0).zip(&mut vectors) {
+            own.iter().for_each(|&(_, nth, loading)| vector[nth] = loading);
         }
         let logs = model.logs.as_ref().zip(rows.logs.as_ref().map(|(_, rows)| rows));
         for (nth, vector) in vectors.enumerate() {
@@ -292,7 +319,7 @@ impl Term {
         }
         let own = sites.skip(self.given);
         let jacobian = logs.map(|(logs, rows)| logs.jacobian(own.map(|site| rows[site] as usize)));
-        let places = met.into_iter().chain(levels.count..levels.count + count).collect();
+        let places = met.into_iter().chain(rows.effects()..rows.effects() + count).collect();
         let sums = Sums::zeros(places, model.derivatives.len());
         (Sums { jacobian: jacobian.unwrap_or_default(), ..sums }, all)
     }

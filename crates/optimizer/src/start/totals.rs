@@ -47,8 +47,8 @@ impl Addends<'_> {
     /// For each model.
     pub fn parts(&self, models: &[Model], stop: &CancellationToken) -> Vec<Parts> {
         let groups = models.chunk_by(are_proportional).collect_vec();
-        let most_met =
-            self.terms.iter().map(|term| term.sites.len()).max().unwrap_or(0).min(self.rows.levels.count);
+        let most_sites = self.terms.iter().map(|term| term.sites.len()).max().unwrap_or(0);
+        let most_met = most_sites.min(self.rows.levels.count) + self.rows.knots.len();
         let side_by_side = |groups: &[&[Model]]| {
             let numbers = self.numbers(most_met) * groups.iter().map(|group| group.len()).sum::<usize>();
             self.of_groups(groups, (NUMBERS_AT_ONCE / numbers).clamp(1, TERMS_AT_ONCE), stop)

@@ -151,7 +151,7 @@ impl Vecchia {
             part: self.terms.len().max(1),
             wanted: &self.wanted,
         };
-        let numbers = whole.numbers(self.rows.levels.count);
+        let numbers = whole.numbers(self.rows.effects());
         let is_whole = numbers > MOST_NUMBERS_OF_A_PART || self.rows.are_transformed();
         let part = if is_whole { whole.part } else { self.terms.len().div_ceil(PARTS.1).max(PARTS.0) };
         let evaluate = |models: &[Model]| {
@@ -170,10 +170,12 @@ impl Vecchia {
     fn value(&self, model: Model, total: Option<Sums>) -> Result<Value, Error> {
         let (scale, logs) = (scale_for(&model), self.rows.logs(&model).map_err(api::invalid)?);
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
-        let integrated = |total: Sums| {
-            let Some(variance) = model.effect_variance() else { return Some(total) };
-            let place = self.wanted.parameters.iter().position(|&index| model.is_of_effects(index));
-            super::effects::integrated(total, self.rows.levels.count, variance * scale * scale, place)
+        let variances = model.scaled(scale * scale).block_variances();
+        let of_block = |(place, &index)| Some((place, model.block_of(index)?));
+        let places = self.wanted.parameters.iter().enumerate().filter_map(of_block).collect_vec();
+        let integrated = |total: Sums| match self.rows.effects() {
+            0 => Some(total),
+            _ => super::effects::integrated(total, (self.rows.blocks(), variances), &places),
         };
         let Sums { mut logdet, gram: products, derivatives, information, jacobian, .. } =
             total.and_then(integrated).ok_or_else(singular)?;
@@ -207,9 +209,8 @@ impl Vecchia {
             let z = Vec::from_iter(direction(width - 1).into_iter().map(|weight| weight * quadratic.sqrt()));
             let both =
                 |form: &[f64]| [between(&z, form, &z), between(&t, form, &z).midpoint(between(&z, form, &t))];
-            let effects = self.wanted.parameters.iter().position(|&index| model.is_of_effects(index));
             let sums = ShiftSums {
-                effects: effects.zip(model.scaled(scale * scale).effect_variance()),
+                effects: places.iter().map(|&(place, block)| (place, variances[block])).collect(),
                 gap: logs.gap(),
                 jacobian,
                 rows: self.rows.len() as f64,

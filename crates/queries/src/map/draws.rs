@@ -72,14 +72,16 @@ pub(super) fn assemble(mapping: &Mapping, rows: &[f64], sources: &[usize]) -> (V
     (all, warnings)
 }
 
-/// Adds to the draws at the sites of each level that the data lacks one list of `normals`, scaled to be its effect.
+/// Adds to the draws at the sites of each effect that the data lacks one list of `normals`, scaled to be that effect.
 fn add_unseen_effects(mapping: &Mapping, normals: impl Iterator<Item = Vec<f64>>, all: &mut [f64]) {
     let (Mapping { setup, new, .. }, count) = (mapping, mapping.draws.count);
-    let with_level = |site| Some((new.as_ref()?.unseen_level(setup, site)?, site));
-    let unseen = (0..all.len() / count).filter_map(with_level).sorted_unstable().collect_vec();
-    let deviation = setup.effects.variance.sqrt();
+    let of_site = |site| {
+        let own = new.iter().flat_map(move |new| new.unseen(setup, site));
+        own.map(move |(effect, variance, loading)| (effect, site, variance.sqrt() * loading))
+    };
+    let unseen = (0..all.len() / count).flat_map(of_site).sorted_by_key(|it| it.0).collect_vec();
     for (sites, normals) in unseen.chunk_by(|a, b| a.0 == b.0).zip(normals) {
-        for &(_, site) in sites {
+        for &(_, site, deviation) in sites {
             izip!(&mut all[site * count..], &normals).for_each(|(sum, normal)| *sum += deviation * normal);
         }
     }

@@ -42,7 +42,10 @@ pub(super) fn prediction(
         setup.design.vectors()[1..mapping.fitted_vectors()].split_at(setup.effects.levels);
     let refit = Refit {
         noises: lone::noises(mapping),
-        level_sizes: indicators.iter().map(|indicator| indicator.iter().sum()).collect(),
+        level_sizes: indicators[setup.effects.blocks.range(0)]
+            .iter()
+            .map(|indicator| indicator.iter().sum())
+            .collect(),
         squares: terms.iter().cartesian_product(terms).map(|(a, b)| dot(a, &**b)).collect(),
         mapping,
         checked,
@@ -123,7 +126,8 @@ impl Refit<'_> {
         if terms == 0 {
             return Some(gaps.iter().map(|&gap| [gap, 0.0]).collect());
         }
-        let ridge = |r: usize, c: usize| f64::from(r == c && r < effects.levels) / effects.prior_noise();
+        let noises = effects.prior_noises().collect_vec();
+        let ridge = |r: usize, c: usize| noises.get(r).filter(|_| r == c).map_or(0.0, |noise| noise.recip());
         let mut factor = Dense::from_fn(terms, terms, |r, c| gram[(r + 1) * count + c + 1] + ridge(r, c));
         factor.cholesky().ok()?;
         // The last row becomes the whitened coefficients.
@@ -183,7 +187,7 @@ impl Refit<'_> {
 
     /// The Gram matrix without a site is not exact enough to show that it is singular, but the plain one is.
     fn is_determined_without(&self, rows: &[(u32, u32)]) -> bool {
-        let (terms, first) = (self.squares.len().isqrt(), 1 + self.level_sizes.len());
+        let (terms, first) = (self.squares.len().isqrt(), 1 + self.mapping.setup.effects.levels);
         let own = |a, b| {
             rows.iter().map(|&(row, _)| self.entry(first + a, row) * self.entry(first + b, row)).sum::<f64>()
         };

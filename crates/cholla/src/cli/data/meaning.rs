@@ -35,6 +35,8 @@ impl ColumnOptions {
             effects: Effects::column(self.effects.as_ref()),
             nugget_by: self.nugget_by.clone(),
             levels: self.nugget_levels.clone(),
+            slopes: self.slopes.clone(),
+            knots: self.knots,
             ..Meaning::default()
         }
     }
@@ -58,6 +60,8 @@ impl ColumnOptions {
             effects: meaning.effects.clone().map(Effects::Column),
             nugget_by: meaning.nugget_by.clone(),
             nugget_levels: meaning.levels.clone(),
+            slopes: meaning.slopes.clone(),
+            knots: meaning.knots,
             ..Self::default()
         }
     }

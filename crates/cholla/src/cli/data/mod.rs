@@ -85,6 +85,16 @@ pub struct ColumnOptions {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub nugget_levels: Vec<String>,
 
+    /// Columns of the mean whose coefficients vary smoothly over the map, with the variances slope_variance, slope_variance2 and so on
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',')]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub slopes: Vec<String>,
+
+    /// The step between the knots of those coefficients, in the units of the range. Halving it makes four times as many
+    #[arg(long, value_name = "STEP")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub knots: Option<f64>,
+
     /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
     #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -159,7 +169,9 @@ impl Data {
         let kinds = options.nugget_by.as_ref().map(|_| columns.len());
         columns.extend(options.nugget_by.as_ref().map(|name| Column::ranked(name, &options.nugget_levels)));
         let first_term = columns.len();
-        terms.add_to(&mut columns, &file)?;
+        let slopes = file.names(&options.slopes);
+        api::with_slopes(*model, &slopes, options.knots)?;
+        terms.with_slopes(&slopes, &file).add_to(&mut columns, &file)?;
         if model.has(covariance::Extension::Bivariate) && options.values(&file).len() < 2 {
             return Err(invalid("the model is of two pollutants; name their columns with --value A,B"));
         }
@@ -204,7 +216,15 @@ impl Data {
             }
         };
         let name = |at: usize| columns[at].names().remove(0);
+        let of_slope = |source: &String| {
+            let term = columns[first_term..].iter().find(|it| it.source() == source && !it.is_factor());
+            term.map(|it| it.names().remove(0)).ok_or_else(|| {
+                invalid(format!("`{source}` is a factor, but a slope needs numbers; give a column that is 1 for one level and else 0"))
+            })
+        };
         let marks = Marks {
+            slopes: slopes.iter().map(of_slope).collect::<Result<_, _>>()?,
+            knots: options.knots.unwrap_or(0.0),
             noise: has_noise.then(|| name(beside.end)),
             replicate: has_replicate.then(|| name(beside.end - 1)),
             effects: effects.map(name),
@@ -221,7 +241,6 @@ impl Data {
             (Some(_), ..) if pollutants.is_some() => {
                 return Err(invalid("each of two pollutants has its own nugget; drop --nugget-by"));
             }
-            (Some(_), ..) if let Err(why) = model.with_kinds(2) => return Err(invalid(why)),
             (Some(column), levels, nuggets @ 2..) if levels != nuggets => {
                 return Err(invalid(DataError::OtherKinds { column: column.clone(), levels, nuggets }));
             }
@@ -240,6 +259,7 @@ impl Data {
                 lon_lat,
                 centre: marks.centre,
                 nugget_levels,
+                slopes,
                 dated: beside.iter().find_map(|it| it.wanted.dated),
                 ..options.clone()
             },
@@ -318,6 +338,8 @@ impl ColumnOptions {
             replicate: self.replicate.clone(),
             effects: Effects::column(self.effects.as_ref()),
             nugget_by: self.nugget_by.clone(),
+            slopes: self.slopes.clone(),
+            knots: self.knots.unwrap_or(0.0),
             ..Marks::default()
         }
     }
@@ -334,6 +356,14 @@ impl ColumnOptions {
         ))
     }
 
+    /// Which slope has which variance, if there are several.
+    pub fn remark_on_slopes(&self) -> Option<String> {
+        let name =
+            |nth: usize| if nth == 1 { "slope_variance".into() } else { format!("slope_variance{nth}") };
+        let pairs = self.slopes.iter().zip(1..).map(|(column, nth)| format!("{} for `{column}`", name(nth)));
+        (self.slopes.len() > 1).then(|| format!("The slopes have {}.", Vec::from_iter(pairs).join(", ")))
+    }
+
     /// These flags, with what they leave open taken from `earlier`. That leaves out the centre, which is part of a fit's meaning.
     pub fn or(&self, earlier: Self) -> Self {
         let sites = if self.coordinates.is_empty() && self.lon_lat.is_empty() { &earlier } else { self };
@@ -348,6 +378,8 @@ impl ColumnOptions {
             effects: self.effects.clone().or_else(|| earlier.effects.clone()),
             nugget_by: self.nugget_by.clone().or_else(|| earlier.nugget_by.clone()),
             nugget_levels: earlier.nugget_levels.clone(),
+            slopes: if self.slopes.is_empty() { &earlier.slopes } else { &self.slopes }.clone(),
+            knots: self.knots.or(earlier.knots),
             centre: self.centre,
             drop_missing: self.drop_missing || earlier.drop_missing,
             reading: self.reading.clone().or(earlier.reading.clone()),
@@ -357,7 +389,7 @@ impl ColumnOptions {
 
     /// Every name that the header should have.
     fn expected(&self, terms: &Terms) -> Vec<String> {
-        let lists = [&self.coordinates, &self.lon_lat, &terms.covariates, &terms.factors];
+        let lists = [&self.coordinates, &self.lon_lat, &self.slopes, &terms.covariates, &terms.factors];
         let others = [&self.noise, &self.noise_sd, &self.replicate, &self.nugget_by];
         let named = lists.into_iter().flatten().chain(others.into_iter().flatten()).map(String::as_str);
         let usual = self
@@ -436,6 +468,15 @@ impl ColumnOptions {
 }
 
 impl Terms {
+    /// The same with each of the `slopes` that they lack, since a coefficient varies about its mean.
+    fn with_slopes(&self, slopes: &[String], file: &File) -> Self {
+        let (mut covariates, factors) = (file.names(&self.covariates), file.names(&self.factors));
+        let further =
+            Vec::from_iter(slopes.iter().filter(|it| !covariates.contains(it) && !factors.contains(it)));
+        covariates.extend(further.into_iter().cloned());
+        Self { covariates, ..self.clone() }
+    }
+
     /// Adds a column for each to the model's other `columns`.
     fn add_to(&self, columns: &mut Vec<Column>, file: &File) -> Result<(), Error> {
         let (factors, first_term) = (file.names(&self.factors), columns.len());
