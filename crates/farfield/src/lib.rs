@@ -19,7 +19,8 @@ mod treecode;
 pub use difference::{About, Aim, Checksum, Cuboid, Expander, Expansion, Multipole, Plan, Shapes, Surface};
 pub use interpolation::{ErrorBound, Frame, MAX_ORDER, Orders, Points, lebesgue, rank};
 pub use product::{
-    Contents, Errors, Form, Forms, MUCH_READ, Operator, Package, Packing, Passing, Product, Vectors, Watched,
+    Begun, Contents, Errors, Form, Forms, MUCH_READ, Operator, Package, Packing, Passing, Product, Vectors,
+    Watched,
 };
 pub use tree::{Outline, Tree};
 pub use treecode::{Accuracy, Rows, Sources, Treecode};

@@ -2,11 +2,17 @@
 
 mod common;
 
-use common::{Trial, assert_well_formed, far_field, lattice, multiscale, problem, road};
+use std::cell::Cell;
+use std::rc::Rc;
+
+use common::{Spy, Trial, assert_well_formed, far_field, lattice, multiscale, problem, road};
 use covariance::Mean;
 use covariance::simulate::Case;
 use itertools::iproduct;
-use likelihood::{Answer, Method, Problem, Product, Request};
+use likelihood::faults::{self, Place};
+use likelihood::graph::{Class, Tile};
+use likelihood::{Answer, Kernels, Method, Problem, Product, Request};
+use ptg::{Node, Outcome};
 
 /// By the far field, and by every entry.
 fn both_ways(problem: &Problem, request: Request, nodes: usize) -> [Answer; 2] {
@@ -56,4 +62,30 @@ fn every_input_is_made_once_and_ranks_before_its_reader() {
         let request = Request { gradient: vec![1, 2], ..far_field(Case::Medium.model()) };
         assert_well_formed(&lattice(n), &multiscale(request, 2, 128), nodes);
     }
+}
+
+/// Counts the stints in which a product has multiplied, and has not been finished.
+#[derive(Clone, Default)]
+struct Beginnings {
+    has_multiplied: Rc<Cell<bool>>,
+    count: Rc<Cell<usize>>,
+}
+
+impl Spy for Beginnings {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        let is_open = tile.class == Class::SpanProduct && matches!(outcome, Outcome::Open(_));
+        self.count.update(|count| count + usize::from(self.has_multiplied.take() && is_open));
+    }
+}
+
+#[test]
+fn products_begin_while_the_other_nodes_exports_are_on_their_way() {
+    let (problem, attempt) = (road(4_000), multiscale(far_field(Case::Medium.model()), 2, 32));
+    let (mut trial, spy) = (Trial::on(4), Beginnings::default());
+    (trial.cluster.limits.open_tiles, trial.cluster.latency) = (2_048, 1_000_000);
+    let has_multiplied = spy.has_multiplied.clone();
+    let watch = move |place, _: &mut [f64]| has_multiplied.update(|has| has || place == Place::Multiplied);
+    faults::with(watch, || trial.run(&problem, attempt, spy.clone()).unwrap());
+    // There are eight spans.
+    assert!(spy.count.get() >= 4, "{}", spy.count.get());
 }

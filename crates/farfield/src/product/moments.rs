@@ -104,7 +104,18 @@ pub(super) struct Known<'a> {
     made: FxHashMap<Id, Arc<Expansion>>,
 }
 
+/// The numbers that one of those has gathered and made, without its package.
+#[derive(Default)]
+pub(super) struct Made((Runs, Doubles), FxHashMap<Id, Arc<Expansion>>);
+
 impl<'a> Known<'a> {
+    /// With what was `made` from this package before, and nothing more.
+    pub fn with(operator: &'a Operator, package: Package<'a>, made: Made, vectors: &'a dyn Vectors) -> Self {
+        let (Operator { tree, narrowing, .. }, Made(gathered, made)) = (operator, made);
+        let remade = &operator.passing(vectors).remade;
+        Self { tree, space: operator.space(), narrowing, remade, package, gathered, made }
+    }
+
     pub fn new(
         operator: &'a Operator,
         (part, package): (usize, Package<'a>),
@@ -112,9 +123,7 @@ impl<'a> Known<'a> {
         vectors: &'a dyn Vectors,
     ) -> Self {
         let (Operator { tree, narrowing, .. }, space) = (operator, operator.space());
-        let remade = &operator.passing(vectors).remade;
-        let (gathered, made) = Default::default();
-        let mut known = Self { tree, space, narrowing, remade, package, gathered, made };
+        let mut known = Self::with(operator, package, Made::default(), vectors);
         let is_missing = |&(&id, &degrees): &(&Id, &Staircase)| {
             package.moments(id, degrees, space.width).is_none() && !known.borrows(id, degrees)
         };
@@ -180,6 +189,11 @@ impl<'a> Known<'a> {
             Some(made) => std::mem::take(&mut made.numbers),
             None => Expansion::truncated(self.moments(id, degrees), degrees, self.space).numbers,
         }
+    }
+
+    /// Lets go of the package.
+    pub fn into_made(self) -> Made {
+        Made(self.gathered, self.made)
     }
 
     /// The rows that were gathered.

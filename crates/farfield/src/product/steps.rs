@@ -8,7 +8,7 @@ use super::across::{Across, Weights};
 use super::errors::Charges;
 use super::expansion::{Expansion, Way};
 use super::export::Exporter;
-use super::moments::{Known, Needs, Polynomials, Wanted, gather, largest, made_from, shared};
+use super::moments::{Known, Made, Needs, Polynomials, Wanted, gather, largest, made_from, shared};
 use super::plan::{Pair, Side};
 use super::staircase::Staircase;
 use super::translate::Translation;
@@ -19,6 +19,20 @@ use crate::tree::Id;
 const REMADE: usize = 192;
 /// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
 const HANDED_OVER: usize = 256;
+
+/// A region's product by the pairs within it.
+pub struct Begun {
+    region: usize,
+    /// Its vectors and their moments.
+    own: Made,
+    /// The pairs that are left.
+    across: Vec<Pair>,
+    y: Doubles,
+    /// The polynomials that are yet to be added to `y`.
+    by_cluster: FxHashMap<Id, Expansion>,
+    wanted: Wanted,
+    charges: FxHashMap<Id, Charges>,
+}
 
 impl Operator {
     pub(super) fn passing<'a>(&'a self, vectors: &'a dyn Vectors) -> &'a super::Passing {
@@ -119,14 +133,44 @@ impl Operator {
         vectors: &dyn Vectors,
         distant: &dyn Fn(usize) -> &'a [f64],
     ) -> Option<Product> {
+        self.complete(self.begin(region, vectors), vectors, distant)
+    }
+
+    /// The first part of [that](Self::multiply), which reads no other part.
+    pub fn begin(&self, region: usize, vectors: &dyn Vectors) -> Begun {
         let (pairs, mut charges) = (self.pairs_to_multiply(region), FxHashMap::default());
-        let (wanted, mut sources) = (self.written(region, &pairs), self.sources(region, &pairs, [], vectors));
+        let is_own = |side: &Side| side.0.part() == region;
+        let read = self.sides_read(region, &pairs).filter(is_own).chain([(Id::of_part(region), None)]);
+        let (wanted, mut sources) = (self.written(region, &pairs), self.known_by_part(read, vectors));
+        let (within, across): (Vec<_>, _) = pairs.into_iter().partition(|it| it.sides.iter().all(is_own));
         let (mut polynomials, mut y) =
             (self.polynomials(&wanted), Doubles::zeros(self.tree.run(region).len() * self.width));
+        self.multiply_pairs(
+            (region, 0),
+            &within,
+            (vectors, &sources),
+            (&mut polynomials, &mut y),
+            &mut charges,
+        );
+        let own = sources.remove(&region).expect("it reads its own sites").into_made();
+        Begun { region, own, across, y, by_cluster: polynomials.by_cluster, wanted, charges }
+    }
+
+    /// The rest of it.
+    pub fn complete<'a>(
+        &self,
+        Begun { region, own, across, mut y, by_cluster, wanted, mut charges }: Begun,
+        vectors: &dyn Vectors,
+        distant: &dyn Fn(usize) -> &'a [f64],
+    ) -> Option<Product> {
+        let others = self.sides_read(region, &across).filter(|side| side.0.part() != region);
+        let mut sources = self.known_by_part(others, vectors);
+        sources.insert(region, Known::with(self, vectors.package(region), own, vectors));
+        let mut polynomials = Polynomials { by_cluster, ..self.polynomials(&wanted) };
         self.inherit((region, 0), distant, &mut polynomials, &mut charges);
         self.multiply_pairs(
             (region, 0),
-            &pairs,
+            &across,
             (vectors, &sources),
             (&mut polynomials, &mut y),
             &mut charges,
@@ -200,8 +244,15 @@ impl Operator {
         from: &'a dyn Vectors,
     ) -> FxHashMap<usize, Known<'a>> {
         let whole = (own < self.tree.regions()).then_some((Id::of_part(own), None));
-        let read = self.sides_read(own, pairs).chain(more).chain(whole);
-        let by_part = read.into_group_map_by(|side| side.0.part());
+        self.known_by_part(self.sides_read(own, pairs).chain(more).chain(whole), from)
+    }
+
+    fn known_by_part<'a>(
+        &'a self,
+        sides: impl Iterator<Item = Side>,
+        from: &'a dyn Vectors,
+    ) -> FxHashMap<usize, Known<'a>> {
+        let by_part = sides.into_group_map_by(|side| side.0.part());
         by_part.into_iter().map(|(part, sides)| (part, self.known(part, sides, from))).collect()
     }
 

@@ -79,7 +79,7 @@ impl Collector<2> for Packages {
         true
     }
 
-    fn finish(&self, node: &Node, [matrix, part]: [usize; 2], tolerances: &[f64], kept: &Kept) -> Ran {
+    fn finish(&self, node: &Node, [matrix, part]: [usize; 2], tolerances: &[f64], kept: &mut Kept) -> Ran {
         let operators = self.0[matrix].operators(tolerances);
         pack(node, [0, 1].map(|nth| operators[nth].prepare(part, &kept.vectors(&self.0[matrix], nth))))
     }
@@ -162,7 +162,7 @@ impl Collector<3> for Exports {
         node: &Node,
         [matrix, part, reader]: [usize; 3],
         tolerances: &[f64],
-        kept: &Kept,
+        kept: &mut Kept,
     ) -> Ran {
         let chain = Exporting { matrix: &self.0[matrix], part, reader };
         let operators = chain.matrix.operators(tolerances);

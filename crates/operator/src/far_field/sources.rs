@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use farfield::{Contents, Operator, Package, Vectors, Watched};
+use farfield::{Begun, Contents, Operator, Package, Vectors, Watched};
 use graph::class::{Inputs, Node, Plan, Ran, Read, Reads, Step, TaskClass, inputs, whole};
 use graph::faults::{self, Place};
 use graph::{Class, Failure, Held, Summary, Tile};
@@ -25,17 +25,23 @@ pub(super) enum Source {
     Probes(usize),
     /// What its pairs give to a union.
     Distant(usize),
+    /// No tile. It is the step at which a product [begins](Collector::begin), with the sources before it.
+    Beginning,
 }
 
 pub(super) enum Task {
     Keep(Source, Summary),
-    /// With these tolerances.
+    /// With these tolerances, like the next.
+    Begin(Arc<[f64]>),
     Finish(Arc<[f64]>),
 }
 
-/// The tiles that a chain has been given.
+/// The tiles that a chain has been given, and any products that it has begun.
 #[derive(Default)]
-pub(super) struct Kept(BTreeMap<Source, (Summary, Held)>);
+pub(super) struct Kept {
+    tiles: BTreeMap<Source, (Summary, Held)>,
+    pub begun: Option<[Begun; 2]>,
+}
 
 /// The chain of one tile.
 pub(super) trait Chain {
@@ -57,16 +63,17 @@ pub(super) trait Chain {
         self.sources().as_ref().get(step.checked_sub(1)?).copied()
     }
 
-    fn tile(&self, source: Source) -> Tile {
+    fn tile(&self, source: Source) -> Option<Tile> {
         let Matrix { field, index, .. } = self.matrix();
-        match source {
+        Some(match source {
+            Source::Beginning => return None,
             Source::Packages(part) if field.home(part).node == self.node() => {
                 Class::Package.at([*index, part])
             }
             Source::Packages(part) => Class::Export.at([*index, part, self.node()]),
             Source::Probes(span) => Class::Probes.at([span]),
             Source::Distant(union) => Class::Distant.at([*index, union]),
-        }
+        })
     }
 
     /// Whether a step is for a tile that the chain does not read.
@@ -75,26 +82,13 @@ pub(super) trait Chain {
         self.source_of(step).is_some_and(|source| !operators.iter().any(|it| self.needs(it, source)))
     }
 
-    /// Keeps what the steps bring. Returns the tolerances once it is time to finish.
-    fn collect<'a>(&self, kept: &mut Kept, steps: &[Step<'a, Task>]) -> Result<Option<&'a [f64]>, Failure> {
-        for step in steps {
-            match step.task {
-                Task::Keep(source, summary) => {
-                    _ = kept.0.insert(*source, (summary.clone(), step.operands[0].clone()))
-                }
-                Task::Finish(tolerances) => {
-                    let operators = self.matrix().operators(tolerances);
-                    let is_missing = |source| {
-                        !kept.0.contains_key(&source) && operators.iter().any(|it| self.needs(it, source))
-                    };
-                    return match self.sources().as_ref().iter().copied().any(is_missing) {
-                        true => Err(Failure::Damaged),
-                        false => Ok(Some(tolerances)),
-                    };
-                }
-            }
-        }
-        Ok(None)
+    /// Fails unless it has `kept` every tile that it reads before this `step`.
+    fn check(&self, kept: &Kept, step: usize, tolerances: &[f64]) -> Result<(), Failure> {
+        let is_missing = |step| {
+            let source = self.source_of(step).filter(|&it| it != Source::Beginning);
+            source.is_some_and(|it| !kept.tiles.contains_key(&it)) && !self.skips(step, tolerances)
+        };
+        if (0..step).any(is_missing) { Err(Failure::Damaged) } else { Ok(()) }
     }
 }
 
@@ -130,8 +124,13 @@ pub(super) trait Collector<const N: usize>: Send + Sync + 'static {
         false
     }
 
+    /// The step for [`Source::Beginning`], if the chain has one.
+    fn begin(&self, _: [usize; N], _tolerances: &[f64], _: &Kept) -> Option<[Begun; 2]> {
+        None
+    }
+
     /// The last step, once all that the chain reads is `kept`.
-    fn finish(&self, node: &Node, at: [usize; N], tolerances: &[f64], kept: &Kept) -> Ran;
+    fn finish(&self, node: &Node, at: [usize; N], tolerances: &[f64], kept: &mut Kept) -> Ran;
 }
 
 /// Makes a task class of a [`Collector`].
@@ -190,7 +189,9 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
 
     fn inputs(&self, at: [usize; N], step: usize) -> Inputs {
         let chain = self.0.chain(at);
-        inputs([Class::Tolerances.at([])].into_iter().chain(chain.source_of(step).map(|it| chain.tile(it))))
+        inputs(
+            [Class::Tolerances.at([])].into_iter().chain(chain.source_of(step).and_then(|it| chain.tile(it))),
+        )
     }
 
     fn cancels(&self, at: [usize; N], step: usize, input: &Summary) -> bool {
@@ -203,7 +204,7 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
             return Vec::new();
         }
         let chain = self.0.chain(at);
-        let tiles = chain.sources().as_ref().iter().map(|&source| chain.tile(source)).collect_vec();
+        let tiles = chain.sources().as_ref().iter().filter_map(|&source| chain.tile(source)).collect_vec();
         let is_sent = |tile: &Tile| matches!(tile.class, Class::Export | Class::Distant);
         tiles.into_iter().filter(is_sent).map(|tile| (tile, Form::Whole)).collect()
     }
@@ -216,8 +217,9 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
             None if !chain.matrix().operators(tolerances).iter().any(|it| chain.is_wanted(it)) => {
                 Plan::Conclude(Summary::Nothing)
             }
+            Some(Source::Beginning) => Plan::RunOn(Task::Begin(tolerances.clone()), Reads::new()),
             Some(source) if !chain.skips(step, tolerances) => {
-                Plan::RunOn(Task::Keep(source, summaries[1].clone()), whole([chain.tile(source)]))
+                Plan::RunOn(Task::Keep(source, summaries[1].clone()), whole(chain.tile(source)))
             }
             _ => Plan::Skip,
         }
@@ -228,16 +230,28 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
     }
 
     fn run(&self, node: &Node, at: [usize; N], kept: &mut Kept, steps: &[Step<Task>]) -> Ran {
-        match self.0.chain(at).collect(kept, steps)? {
-            Some(tolerances) => self.0.finish(node, at, tolerances, kept),
-            None => Ok(None),
+        for step in steps {
+            match step.task {
+                Task::Keep(source, summary) => {
+                    kept.tiles.insert(*source, (summary.clone(), step.operands[0].clone()));
+                }
+                Task::Begin(tolerances) => {
+                    self.0.chain(at).check(kept, step.index, tolerances)?;
+                    kept.begun = self.0.begin(at, tolerances, kept);
+                }
+                Task::Finish(tolerances) => {
+                    self.0.chain(at).check(kept, step.index, tolerances)?;
+                    return self.0.finish(node, at, tolerances, kept);
+                }
+            }
         }
+        Ok(None)
     }
 }
 
 impl Kept {
     pub fn tile(&self, source: Source) -> &Held {
-        &self.0[&source].1
+        &self.tiles[&source].1
     }
 
     /// The vectors of a matrix's rough operator, or of its fine one.
@@ -260,7 +274,7 @@ struct OfOperator<'a> {
 
 impl Vectors for OfOperator<'_> {
     fn package(&self, part: usize) -> Package<'_> {
-        let (summary, tile) = &self.kept.0[&Source::Packages(part)];
+        let (summary, tile) = &self.kept.tiles[&Source::Packages(part)];
         let first = self.operator * listing(summary)[0].rows() * self.matrix.widths()[0];
         Package { contents: &listing(summary)[self.operator], numbers: &tile.numbers().carried()[first..] }
     }
