@@ -20,7 +20,7 @@ struct Miscounting(u64);
 
 impl Spy for Miscounting {
     fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
-        if let Outcome::Finished(Summary::Tally(tally, _), _) = outcome {
+        if let Outcome::Finished(Summary::Tally(tally, ..), _) = outcome {
             let flops = &mut Arc::make_mut(tally).regressed.flops;
             (flops.f64, flops.f32) = (self.0 * flops.f64, self.0 * flops.f32);
         }
@@ -113,6 +113,22 @@ fn so_does_a_rough_field_with_known_noise() {
     // Its matrix is scaled by another power of four than the anchor's.
     let next = model.with("variance", 130.0).with("range", 0.26).with("nugget", 0.11);
     Fit::new(request, "noise", |drawn| 0.1 + drawn).assert_same_on_cold_nodes(next);
+}
+
+/// A band's owner works out what each reader's kept predictors take of it. Any other slice would be sent in vain, and then pulled.
+#[test]
+fn bands_are_shipped_as_their_readers_want_them() {
+    let model = Model::matern(1.0, 0.1, 0.8, 0.01);
+    let fit = Fit::new(far_field(model), "unused", |_| 0.0);
+    let [pulled, ordered] = [0, 1 << 20].map(|order_bytes| {
+        let mut trial = Trial::on(5);
+        (trial.cluster.limits.open_tiles, trial.cluster.limits.order_bytes) = (2_048, order_bytes);
+        // No question is then asked twice.
+        trial.cluster.tick = 1_000_000_000;
+        trial.run(&fit.problem, fit.next(model.with("variance", 1.01)), ()).unwrap().1
+    });
+    assert!(ordered.copies <= pulled.copies && ordered.bytes_moved <= pulled.bytes_moved, "{pulled:?}");
+    assert!(20 * ordered.copies_shipped > 19 * ordered.copies, "{ordered:?}");
 }
 
 /// One node has finest patches that go before level 1, and hand their covariances up to it. Three nodes have too few sites for that.

@@ -1,5 +1,6 @@
 //! What one node's tasks share during an attempt.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError};
 
@@ -18,7 +19,7 @@ use super::hopeless::hopeless;
 use super::lazy::Lazy;
 use super::matrix::{Maker, Matrix, Readers};
 use super::reach::Reach;
-use super::shape::Shape;
+use super::shape::{FIRST_SHARED, Shape};
 
 /// The rotated variables of one block: by vector, and then by cell.
 pub(super) struct BlockData(pub Vec<[[f64; PANEL]; SIBLINGS]>);
@@ -50,6 +51,8 @@ pub(super) struct Context {
     /// By node. After a loss a node stands in for another.
     reaches: Vec<OnceLock<Reach>>,
     readers: Readers,
+    /// By node.
+    shared_readers: Vec<OnceLock<Readers>>,
     /// By node: whether the readers have its kept predictors, of the finest level and of the others.
     are_foreseen: Vec<[Once; 2]>,
     /// Set when a patch has failed, so that the others need not be tried.
@@ -91,6 +94,7 @@ impl Context {
             exact_matrix,
             data: Lazy::new((0..shape.levels).map(|level| shape.blocks_in(level))),
             readers: Readers::new(shape),
+            shared_readers: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
             are_foreseen: (0..shape.nodes).map(|_| [Once::new(), Once::new()]).collect(),
             reaches: (0..shape.nodes).map(|_| OnceLock::new()).collect(),
             has_given_up,
@@ -123,20 +127,35 @@ impl Context {
         if !setup.predictors.is_kept() {
             return (nth > 0).then_some(readers);
         }
+        self.are_foreseen[node][level.min(1)]
+            .call_once(|| self.foresee(readers, node, if level == 0 { 0..1 } else { 1..shape.levels }));
+        Some(readers)
+    }
+
+    /// The regressions of just one node at the shared levels, if their predictors are kept.
+    pub fn shared_readers(&self, node: usize) -> Option<&Readers> {
+        let make = || {
+            let readers = Readers::new(self.shape);
+            self.foresee(&readers, node, FIRST_SHARED..self.shape.levels);
+            readers
+        };
+        self.setup.predictors.is_kept().then(|| self.shared_readers[node].get_or_init(make))
+    }
+
+    /// Adds a node's kept predictors of some levels to the `readers`.
+    fn foresee(&self, readers: &Readers, node: usize, levels: Range<usize>) {
+        let Self { setup, shape, .. } = self;
         let quads = |level: usize, block: usize| {
             let kept = setup.predictors.kept(level, block);
             let ranked = kept.and_then(|(kept, spare)| kept.ranked(spare, block, shape.cells_in(level)));
             let own = (block * PANEL..(block + 1) * PANEL).map(|quad| quad as u32);
             own.chain(ranked.into_iter().flat_map(|ranked| ranked.quads))
         };
-        self.are_foreseen[node][level.min(1)].call_once(|| {
-            for level in if level == 0 { 0..1 } else { 1..shape.levels } {
-                shape
-                    .patches_of_node(level, node)
-                    .for_each(|patch| readers.add(patch, |block| quads(level, block)));
-            }
-        });
-        Some(readers)
+        for level in levels {
+            shape
+                .patches_of_node(level, node)
+                .for_each(|patch| readers.add(patch, |block| quads(level, block)));
+        }
     }
 
     /// Takes note of the quads of each block of a finished patch, for its traces against the derivatives.
