@@ -30,14 +30,14 @@ pub(super) const FIRST_TOP: usize = 3;
 /// In a wider gang the hosts are not chosen by their speed.
 pub(super) const MOST_CHOSEN: usize = 512;
 
-/// The gang is cut into groups of consecutive nodes, and one node of each group hosts a part of the top levels. This
-/// says which one, counted from the group's first.
+/// The gang is cut into groups of consecutive nodes, and one node of each group hosts a part of the first top level. Another
+/// may host a part of a higher one. This says which two, counted from the group's first.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Hosts(pub [u8; MOST_CHOSEN]);
+pub(super) struct Hosts(pub [[u8; 2]; MOST_CHOSEN]);
 
 impl Default for Hosts {
     fn default() -> Self {
-        Self([0; MOST_CHOSEN])
+        Self([[0; 2]; MOST_CHOSEN])
     }
 }
 
