@@ -9,12 +9,14 @@ use tile::{Cast, Dense, Intact, Original, Precision};
 
 use super::failure::Failure;
 use super::held::Held;
+use super::loads::Loads;
 use super::memory::Allowance;
 use super::order::Stage;
 use super::seal::Seal;
 use super::summary::Summary;
 use super::tally::{Regressed, Tally};
 use super::tile::{Class, Tile};
+use super::uses::Uses;
 
 /// The finished tiles that one step waits for.
 pub type Inputs = ArrayVec<Tile, 2>;
@@ -248,6 +250,8 @@ pub struct Node {
     pub memory: Arc<Allowance>,
     columns: [AtomicU64; 4],
     regressed: Mutex<Regressed>,
+    pub(super) loads: Mutex<Loads>,
+    pub(super) uses: Uses,
     /// Whether a tile that it has [inspected](Self::inspect) had changed.
     saw_damage: AtomicBool,
     /// See [`Self::inspect_at_the_end`].
@@ -257,8 +261,8 @@ pub struct Node {
 
 impl Node {
     pub(super) fn new(memory: Arc<Allowance>, take_tally: Box<dyn Fn() -> Tally + Send + Sync>) -> Self {
-        let (columns, regressed, saw_damage, to_inspect) = Default::default();
-        Self { memory, columns, regressed, saw_damage, to_inspect, take_tally }
+        let (columns, regressed, loads, uses, saw_damage, to_inspect) = Default::default();
+        Self { memory, columns, regressed, loads, uses, saw_damage, to_inspect, take_tally }
     }
 
     /// Looks at the seal of a tile that has just been used.
@@ -303,6 +307,11 @@ impl Node {
     /// Likewise for a regression.
     pub fn count_regression(&self, cost: Regressed) {
         *self.regressed.lock().unwrap_or_else(PoisonError::into_inner) += cost;
+    }
+
+    /// What the tasks that have run here took, since this was last called.
+    pub(super) fn take_loads(&self) -> Loads {
+        std::mem::take(&mut *self.loads.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     /// All that the node has counted since this was last called.

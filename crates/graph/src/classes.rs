@@ -1,8 +1,8 @@
 //! A set of task classes as one graph for the engine, and as one kernel for its workers.
 
 use std::any::Any;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, PoisonError};
 
 use geometry::stored::Unreadable;
 use itertools::Itertools;
@@ -303,6 +303,12 @@ impl Kernels {
         }
     }
 
+    /// To be told how long each stint has taken.
+    pub fn note_time(&self, tile: Tile, seconds: f64) {
+        let (node, rank) = (self.graph.place(tile).node, self.graph.rank(tile));
+        self.node.loads.lock().unwrap_or_else(PoisonError::into_inner).note(node, rank, seconds);
+    }
+
     /// Whether the node is above its ceiling, or the attempt has been stopped for want of memory. It is quick.
     pub fn is_short_of_memory(&self) -> bool {
         self.node.memory.is_short()
@@ -324,8 +330,8 @@ impl Kernel for Kernels {
             Some(Task::Announce(summary)) => Outcome::Finished(summary.clone(), None),
             _ => geometry::interruptible(self.stop.clone(), || {
                 let tile = stint.tile;
-                let outcome =
-                    geometry::stored::reading(|| self.graph.class(stint.tile).run(&self.node, stint));
+                let run = || geometry::stored::reading(|| self.graph.class(tile).run(&self.node, stint));
+                let outcome = if tile.only_collects() { run() } else { self.node.uses.count(run) };
                 self.graph.schedule.note_task(self.graph.rank(tile));
                 let failed = |failure| Some(Outcome::Finished(Summary::Failed(failure), None));
                 match outcome {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, Precision, Profile, Sealed};
 
 use super::failure::Failure;
+use super::loads::Loads;
 use super::seal::Seal;
 use super::tally::Tally;
 
@@ -64,8 +65,8 @@ pub enum Summary {
     Packages(Arc<[farfield::Contents; 2]>),
     /// The check's sums over one block, or over all.
     Sums(Arc<Sealed<Sums>>),
-    /// A node's counters, and whether all that it took on trust was intact after its last use.
-    Tally(Arc<Tally>, bool),
+    /// A node's counters, what its tasks took, and whether all that it took on trust was intact after its last use.
+    Tally(Arc<Tally>, Arc<Loads>, bool),
     /// The graph's result.
     Ending(Arc<Ending>),
     /// See [`Failure`].
@@ -149,8 +150,8 @@ pub struct Ending {
     pub first: Option<Arc<Sealed<Sums>>>,
     /// What all nodes have spent.
     pub tally: Tally,
-    /// What each node spent on tasks.
-    pub seconds: Vec<f64>,
+    /// What each node's tiles took.
+    pub loads: Loads,
     /// Of every patch, if the predictors are to be kept.
     pub choices: Vec<Arc<Choice>>,
     /// The `Map` tile, if there is one. It is too large to be announced, and only its own node gives the verdict.

@@ -183,6 +183,11 @@ impl Tile {
         }
     }
 
+    /// Whether its tasks only collect what other tiles announce.
+    pub(super) fn only_collects(self) -> bool {
+        self.class.kind() == "ending"
+    }
+
     /// The kind of work that it takes, for a timeline.
     pub fn kind(self) -> &'static str {
         match (self.class, self.indices()) {

@@ -2,7 +2,7 @@
 //!
 //! A number that changes there is wrong for the factor and for the check alike, so no probe can show it. Each is therefore
 //! [sealed](tile::Sealed) when it is made. A copy gets a seal of its own, so whatever it was copied from is looked at too.
-//! Every node does that once the last sum is in, and the one that judges does it again after its judgement.
+//! Every node does that after its last task, and the one that judges looks again at what its judgement has read.
 
 use std::sync::Arc;
 
@@ -28,14 +28,25 @@ pub(crate) struct Trusted {
 }
 
 impl Intact for Trusted {
-    /// If it is not, the problem is [marked](crate::Problem::is_damaged), so that no later attempt is given it.
     fn is_intact(&self) -> bool {
+        self.is_intact_with(|factor| factor.is_intact())
+    }
+}
+
+impl Trusted {
+    /// Whether all that a verdict reads is intact. Of the factor that is only its order, and hints for later evaluations.
+    pub fn is_intact_for_verdict(&self) -> bool {
+        self.is_intact_with(|factor| factor.order().is_intact())
+    }
+
+    /// If it is not, the problem is [marked](crate::Problem::is_damaged), so that no later attempt is given it.
+    fn is_intact_with(&self, of_factor: impl FnOnce(&dyn Factor) -> bool) -> bool {
         let Self { sources, attempt, setup, setting, factor, targets, mapping } = self;
         let is_intact = sources.is_intact()
             && attempt.is_intact()
             && setup.is_intact()
             && setting.is_intact()
-            && factor.is_intact()
+            && of_factor(&**factor)
             && targets.is_intact()
             && mapping.is_intact();
         if !is_intact {

@@ -161,6 +161,7 @@ impl Program for Evaluating {
         match observation {
             Observation::Ran { worker, tile, tasks, started, took, used } => {
                 self.stopwatch.add(used);
+                self.kernels.note_time(tile, took.as_secs_f64());
                 self.meter.ran(worker, tile, tasks, started, [took, used])
             }
             Observation::SentNotes(bytes) => self.meter.sent_notes(bytes),
