@@ -1,11 +1,13 @@
 //! Dividing an evaluation's work between the members of its gang, by their speeds.
 
+use super::Queue;
 use super::gang::footprint;
-use super::{Queue, moves};
 use crate::record::Demand;
 
 /// Members whose speeds are all within this factor get equal shares. Smaller differences are mostly noise.
 const ALIKE: f64 = 1.2;
+/// New shares are worth their cost once a member has this many times the share that its rate calls for.
+const OVERLOADED: f64 = 1.12;
 /// No share is more than this many times the mean, as one heir must be able to take it over.
 const LARGEST: f64 = 2.5;
 /// A fit's first points measure its members, so they are divided afresh.
@@ -35,7 +37,7 @@ pub fn divide(demand: &Demand, speeds: &[f64], room: u64) -> (Vec<u16>, u64) {
 }
 
 /// The same for a fit that is back on its last gang, if it keeps its last shares. Other shares would give the members other
-/// sites. So it does, unless they no longer fit, or the `fresh` ones are by measured rates and pay for the move.
+/// sites. So it does, unless they no longer fit, or the `fresh` ones are by measured rates and show a member [`OVERLOADED`].
 pub fn keep(demand: &Demand, queue: &Queue, fresh: Option<&Vec<u16>>, room: u64) -> Option<(Vec<u16>, u64)> {
     let width = queue.last_gang.len();
     let over_mean = |shares: &[u16]| {
@@ -46,7 +48,7 @@ pub fn keep(demand: &Demand, queue: &Queue, fresh: Option<&Vec<u16>>, room: u64)
     let overload = |fresh: &Vec<u16>| {
         last.iter().zip(over_mean(fresh)).map(|(last, fresh)| last / fresh).fold(0.0, f64::max)
     };
-    let pays = fresh.is_some_and(|fresh| moves::pays(overload(fresh) / ALIKE - 1.0, queue));
+    let pays = fresh.is_some_and(|fresh| overload(fresh) > OVERLOADED);
     let most = last.iter().copied().fold(1.0, f64::max);
     let fits = most <= largest(demand, width, room).max(1.0);
     (demand.takes_shares && queue.ended() >= MEASURING && fits && !pays)
@@ -72,6 +74,16 @@ fn bytes(demand: &Demand, width: usize, share: f64) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_member_with_a_fifth_too_much_gets_a_new_share_at_any_point() {
+        let demand = Demand { bytes: 4_000, takes_shares: true, ..Demand::default() };
+        for submitted in 10..20 {
+            let queue = Queue { last_gang: vec![1, 2], submitted, unfinished: 1, ..Queue::default() };
+            assert!(keep(&demand, &queue, Some(&vec![950, 1_050]), 10_000).is_some());
+            assert!(keep(&demand, &queue, Some(&vec![830, 1_170]), 10_000).is_none());
+        }
+    }
 
     #[test]
     fn shares_follow_speeds_as_far_as_memory_allows() {
