@@ -116,7 +116,11 @@ impl Context {
 
     /// The `nth` matrix, for a task that goes with a patch.
     pub fn maker(&self, nth: usize, patch: usize) -> Maker<'_> {
-        let (level, node) = (self.shape.level_of(patch).0, self.shape.home_of_patch(patch).node);
+        self.maker_of_level(nth, self.shape.level_of(patch).0, self.shape.home_of_patch(patch).node)
+    }
+
+    /// The same for a node's tasks on any level.
+    pub fn maker_of_level(&self, nth: usize, level: usize, node: usize) -> Maker<'_> {
         Maker { matrix: self.nth_matrix(nth), readers: self.readers(nth, level, node) }
     }
 

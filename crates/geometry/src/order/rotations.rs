@@ -19,6 +19,7 @@ const MIXED: usize = MIXED_QUADS * QUAD;
 pub type Preferred = [f64; PANEL];
 
 /// The rotations of a block's cells, and its mixing.
+#[repr(C, align(64))]
 pub struct Rotations {
     /// Entry `[r][v]` is the weight of a cell's variable `r` in its rotated variable `v`. At the finest level, row `r`
     /// includes any scale of its site. Without those it is orthogonal.

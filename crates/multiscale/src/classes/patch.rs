@@ -127,7 +127,9 @@ impl TaskClass<1> for Patches {
         let (level, blocks) = shape.patch(patch);
         let maker = self.0.maker(0, patch);
         let (mut packed, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
-        let mut hand_up = is_early(shape, patch).then(|| maker.handing_up(blocks.clone()));
+        // Level 1's readers must be known, or its near pairs would be kept without the details that they read, and be made again.
+        let mut hand_up = is_early(shape, patch)
+            .then(|| self.0.maker_of_level(0, 1, shape.home_of_patch(patch).node).handing_up(blocks.clone()));
         let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
             workspace.suit(self.0.insists);
