@@ -71,7 +71,8 @@ impl Context {
             let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
             Matrix::new(basis.clone(), entries, &shape, [allowed, setup.noise.usual])
         };
-        let matrix = matrix_of(setup.centred(), allowed);
+        let matrix = matrix_of(setup.centred(), allowed)
+            .with_rough_witnesses(setup.surely_allowed(shape.n, budget), setup.noise.least);
         let shape =
             Shape { has_early_patches: setup.predictors.is_kept() && matrix.has_expansions(), ..shape };
         let derivatives = setup

@@ -74,6 +74,13 @@ pub struct Checksum {
 /// How the covariances of two boxes are to be expanded.
 pub struct Plan(Way);
 
+impl Plan {
+    /// The tolerance of its series, if it has one.
+    pub fn of_series(&self) -> Option<f64> {
+        if let Way::Series(tolerance) = self.0 { Some(tolerance) } else { None }
+    }
+}
+
 enum Way {
     /// They are all taken as one value.
     Constant {
@@ -261,6 +268,17 @@ impl Expander {
     ) -> Option<Checksum> {
         let Way::Series(tolerance) = plan.0 else { return None };
         self.series.as_ref()?.checksum(multipoles, tolerance, room)
+    }
+
+    /// Writes the quads of a mask to about this tolerance, with no bound on their error. If they are to be `summed`, it writes only the
+    /// sum of those in the mask's hull, as the first. Nothing unless the two boxes have a series.
+    pub fn roughly(
+        &self,
+        multipoles: [&Multipole; 2],
+        (tolerance, is_summed): (f64, bool),
+        to: (&mut [Quad; PANEL], Mask),
+    ) -> Option<()> {
+        self.series.as_ref()?.roughly(multipoles, (tolerance, is_summed), to)
     }
 
     /// The centred covariance at every node, less about its value in the middle, which is returned. The nodes and the values are in

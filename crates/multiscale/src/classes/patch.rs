@@ -24,6 +24,8 @@ pub(super) struct Patches(pub Arc<Context>);
 const LATE_SITES: usize = 8_192;
 /// In a gang, so is one of this many parts of them. Other nodes may borrow those.
 const LATE_PARTS: usize = 3;
+/// The near pairs of level 1 above more early sites than this would not all be kept until they are read.
+const MOST_EARLY_SITES: usize = 400_000;
 
 /// A node's finest patches that go before level 1, and the others. The smooth quads of the first are
 /// [handed up](crate::matrix::Maker::handing_up) while they are at hand, where level 1 would make them from the entries again.
@@ -31,7 +33,8 @@ fn early_and_late(shape: &Shape, node: usize) -> [Range<usize>; 2] {
     let all = shape.patches_of_node(0, node);
     let sites_in_each = shape.patch(0).1.len() * Hierarchy::sites_in_cell(1);
     let late = (LATE_SITES / sites_in_each).max(if shape.nodes > 1 { all.len() / LATE_PARTS } else { 0 });
-    let middle = all.start + if shape.has_early_patches { all.len().saturating_sub(late) } else { 0 };
+    let most = if shape.has_early_patches { MOST_EARLY_SITES / sites_in_each } else { 0 };
+    let middle = all.start + all.len().saturating_sub(late).min(most);
     [all.start..middle, middle..all.end]
 }
 
@@ -125,8 +128,10 @@ impl TaskClass<1> for Patches {
     fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
         let Context { setup, basis, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
+        let count = blocks.len();
         let maker = self.0.maker(0, patch);
-        let (mut packed, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
+        let (mut packed, mut quads, mut sums) =
+            (Vec::new(), Vec::new(), Sums { overlooked: matrix.overlooked(), ..Sums::default() });
         // Level 1's readers must be known, or its near pairs would be kept without the details that they read, and be made again.
         let mut hand_up = is_early(shape, patch)
             .then(|| self.0.maker_of_level(0, 1, shape.home_of_patch(patch).node).handing_up(blocks.clone()));
@@ -154,6 +159,9 @@ impl TaskClass<1> for Patches {
                 node.memory.check()?;
                 node.count_regression(regression.cost);
                 sums.checksum = sums.checksum.wrapping_add(pack(&self.0, level, &regression, &mut packed));
+                if quads.is_empty() {
+                    packed.reserve(packed.len() * count * 5 / 4);
+                }
                 let mass = |cell| basis.mass(level, [cell; 2]);
                 sums.sensitivity.add_regressions(&basis.levels[..=level], mass, &regression.groups);
                 sums.moments.add_known_trace(regression.trace);

@@ -8,6 +8,7 @@ use graph::faults::Place;
 use tile::{PANEL, Square};
 
 use super::Errors;
+use super::far::Above;
 use super::maker::{Given, Maker, place};
 use super::pair::{ALL, Mask, Masks, Pair, SMOOTH, bits, children, mark, slot};
 use super::store::{Row, Tile};
@@ -15,6 +16,9 @@ use crate::shape::FIRST_SHARED;
 
 /// Without expansions all pairs are near. A row then keeps no more of them unasked once it takes this much.
 const LONGEST_ROW: usize = 2 << 20;
+
+/// With so many of their pairs wanted, two blocks of the finest level have the others made too.
+const NEARLY_ALL: usize = 6;
 
 /// The blocks `a >= b`, and all that their pairs of cells have in common.
 pub(super) struct Between<'a> {
@@ -67,12 +71,16 @@ impl Between<'_> {
     /// Keeps at least these quads of blocks that are not mixed.
     fn complete(&self, mut masks: Masks) {
         // The next level wants the smooth quads of near blocks. At the finest, one costs less than finding out if they are near.
-        let handed_up = if self.level == 0 || self.above().is_some() { SMOOTH } else { 0 };
+        let handed_up = if self.level == 0 || self.is_near() { SMOOTH } else { 0 };
         for (_, cells) in children(self.blocks) {
             let (mask, lacking) = (&mut masks[slot(cells)], !self.tile.mask(cells));
             *mask = if *mask & lacking == 0 { 0 } else { (*mask | handed_up) & lacking };
         }
         if self.level == 0 {
+            // All sixteen have a cheaper witness than some.
+            if self.maker.readers.is_some() && masks.iter().filter(|&&mask| mask != 0).count() >= NEARLY_ALL {
+                masks = masks.map(|mask| mask | SMOOTH);
+            }
             let room = |cells| self.row.room(self.tile, cells, masks[slot(cells)]);
             return self.maker.make_finest(self.blocks, &masks, room, |room, pair, errors| {
                 room.keep((&mut pair.quads, &pair.seals), [errors; 2], Place::Kept);
@@ -128,14 +136,13 @@ impl Between<'_> {
         Given { fingerprint, errors, size: self.maker.size(square) }
     }
 
-    /// What the blocks hand down, if they are near as cells of the next level.
-    pub fn above(&self) -> Option<f64> {
-        let (matrix, level) = (self.maker.matrix, self.level);
-        let is_coarse = level == matrix.levels().len();
-        *self
-            .tile
-            .above
-            .get_or_init(|| if is_coarse { None } else { matrix.handed_down(level + 1, self.blocks) })
+    /// Whether the blocks are near, as cells of the next level.
+    pub fn is_near(&self) -> bool {
+        self.above().tolerance.is_some()
+    }
+
+    fn above(&self) -> Above {
+        *self.tile.above.get_or_init(|| self.maker.matrix.handed_down(self.level, self.blocks))
     }
 
     fn make_and_keep(
@@ -164,7 +171,7 @@ impl Between<'_> {
     }
 
     fn plan(&self, cells: [usize; 2]) -> Option<Plan> {
-        self.maker.matrix.plan(self.level, cells, self.above()).ok()
+        self.maker.matrix.plan(self.level, cells, self.above()).0
     }
 }
 

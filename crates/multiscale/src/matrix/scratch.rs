@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use bytemuck::Zeroable;
-use tile::{BLOCK_QUADS, BlockSquares, Fingerprint, Quad};
+use tile::{BLOCK_QUADS, BlockSquares, Fingerprint, PANEL, Quad};
 
 use super::pair::Pair;
 
@@ -14,7 +14,7 @@ pub(super) struct Scratch {
     pub squares: BlockSquares,
     pub quads: [Quad; BLOCK_QUADS],
     pub seals: [Fingerprint; BLOCK_QUADS],
-    pub pair: Pair,
+    pub pairs: [Pair; PANEL],
 }
 
 thread_local! {
