@@ -4,11 +4,12 @@ import itertools
 import os
 import random
 import signal
+from contextlib import suppress
 from functools import partial
 
 import pytest
-from builds import another_build
-from cluster import BINARY, Cluster, cholla, members, wait_until
+from builds import another_build, without_the_newest_rules
+from cluster import BINARY, Cluster, Refused, cholla, members, refusal, wait_until
 from samples import POINT, sites
 
 NODES = 5
@@ -79,3 +80,25 @@ def test_every_node_is_upgraded_in_turn_and_each_answers_meanwhile(tmp_path):
         for other in others:
             assert other["converged"], other
             assert other["loglik"] == pytest.approx(first["loglik"], abs=0.01)
+
+
+def test_a_new_model_waits_until_every_member_can_read_it(tmp_path):
+    with Cluster(1, tmp_path / "first"):
+        earlier = without_the_newest_rules(BINARY, tmp_path / "first/node-0.log", tmp_path)
+    cluster = Cluster(NODES, tmp_path)
+    cluster.command[0] = os.environ.get("CHOLLA_EARLIER_BIN", earlier)
+    with cluster:
+        dataset = cluster.upload(sites(200))
+        fit, point = cluster.new_fit(dataset), POINT | {"scale_x": 0.5}
+        for node in range(NODES):
+            upgrade(cluster, node, BINARY)
+            if node in (0, NODES - 2):
+                assert refusal(cluster.submit, fit, point, scale=["x"]).code == "unavailable"
+                assert refusal(cluster.new_fit, dataset, optimize={"scale": ["x"]}).code == "unavailable"
+                assert cluster.evaluate(fit, POINT)["state"] == "saved"
+
+        def answered():
+            with suppress(Refused):
+                return cluster.evaluate(fit, point, scale=["x"])
+
+        assert wait_until(answered, "the new rules")["state"] == "saved"

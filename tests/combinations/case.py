@@ -52,7 +52,7 @@ def run(seed, index, doors):
     """All that is drawn follows from `seed` and `index`. `doors` has an open door for each name."""
     start, rng, name = time.monotonic(), np.random.default_rng([seed, index]), list(QUESTIONS)[index % len(QUESTIONS)]
     nth = index // len(QUESTIONS)
-    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]), is_rough=nth % 2 == 1, has_effects=nth % 7 >= 5, has_kinds=nth % 11 in (7, 10), has_slopes=nth % 11 in (8, 10))
+    problem = problems.draw(rng, draw_rows(rng, QUESTIONS[name]), is_rough=nth % 2 == 1, has_effects=nth % 7 >= 5, has_kinds=nth % 11 in (7, 10), has_slopes=nth % 11 in (8, 10), has_scale=nth % 13 in (2, 7, 10))
     question, outcome, plain = QUESTIONS[name](rng, problem), Outcome(f"{seed}:{index} {name}: {problem}"), None
     for nth in range(1 + CHANGED_WORDINGS + logs.suits(problem)):
         changes = [change for change in CHANGES if nth and rng.random() < 0.5 and (question.new is not None or change not in ("near", "far"))]

@@ -10,6 +10,7 @@ import maps
 import numpy as np
 import reference
 from dense_effects import share_a_level
+from dense_scale import scales
 from scipy.interpolate import CubicSpline
 
 # The logarithms of distance over range, between which the correlation is tabulated.
@@ -34,7 +35,8 @@ def between(problem, parameters, a, b):
     parts = (a[start : start + ROWS_AT_ONCE] for start in range(0, len(a), ROWS_AT_ONCE))
     field = np.vstack([dense_models.between(part, b, parameters, problem.data, correlation).astype(float) for part in parts])
     field += dense_knots.between(a, b, parameters, problem.knots)
-    return field + parameters["effect_variance"] * share_a_level(a, b) if "effect_variance" in parameters else field
+    field = field + parameters["effect_variance"] * share_a_level(a, b) if "effect_variance" in parameters else field
+    return field * np.outer(*(scales(it, parameters, problem.data) for it in (a, b))) if "scale" in problem.features else field
 
 
 def matrix(problem, parameters):
@@ -50,7 +52,8 @@ def matrix(problem, parameters):
 
 def noise(problem, parameters):
     """Of each row, with its nugget."""
-    return dense_models.nuggets(problem.data, parameters).astype(float) + np.asarray(problem.data.get("noise", 0))
+    squares = scales(problem.data, parameters, problem.data) ** 2
+    return dense_models.nuggets(problem.data, parameters).astype(float) * squares + np.asarray(problem.data.get("noise", 0))
 
 
 def design(problem, table):
@@ -69,7 +72,9 @@ class Solution(maps.Kriging):
         self.problem, self.model = problem, parameters or problem.parameters
         self.sigma = (matrix(problem, self.model) if sigma is None else sigma)[kept][:, kept]
         sill = self.model["variance"] + self.model.get("variance2", 0) + self.model.get("effect_variance", 0)
+        self.sill = sill
         sill += np.max(self.of_slopes(problem.data))
+        sill *= scales(problem.data, self.model, problem.data).max() ** 2
         # Cholesky's errors are relative to each row's own variance, so a flagged row does not add to those of the others.
         largest = self.sigma.diagonal().max(initial=sill, where=self.sigma.diagonal() < FLAGGED * sill)
         super().__init__(problem.data[kept], {"variance": sill, "nugget": largest - sill})
@@ -80,10 +85,6 @@ class Solution(maps.Kriging):
             return 0
         parts = (table[start : start + ROWS_AT_ONCE] for start in range(0, len(table), ROWS_AT_ONCE))
         return np.concatenate([dense_knots.between(it, it, self.model, self.problem.knots).diagonal() for it in parts])
-
-    def predict(self, new):
-        mean, variance, *errors = super().predict(new)
-        return mean, variance + (self.of_slopes(new) - np.max(self.of_slopes(self.problem.data))), *errors
 
     def locate(self, table):
         return table
@@ -96,6 +97,12 @@ class Solution(maps.Kriging):
 
     def terms(self, table):
         return design(self.problem, table)
+
+    def predict(self, new):
+        """Each new site has its own variance before any data."""
+        mean, variance, *errors = super().predict(new)
+        own = (self.sill + self.of_slopes(new)) * scales(new, self.model, self.problem.data) ** 2
+        return mean, variance + (own - self.parameters["variance"]), *errors
 
     def leave_one_out(self):
         """A flagged row's own variance is rounded too."""
@@ -112,11 +119,25 @@ class Solution(maps.Kriging):
         of_values = 1e-14 * np.linalg.norm(self.values) * np.linalg.norm(self.solution)
         return value, self.entry_error * (self.solution @ self.solution + (self.lower.diagonal() ** -2).sum()) + of_values + 1e-14 * n
 
+    def with_scale(self, derivatives):
+        """From those of the matrix without its scale."""
+        data = self.points
+        own, scaled = scales(data, self.model, self.problem.data), self.sigma.copy()
+        scaled[np.diag_indices_from(scaled)] = (self.sill + self.of_slopes(data) + dense_models.nuggets(data, self.model).astype(float)) * own**2
+        for name, derivative in zip(self.model, derivatives):
+            if name.startswith("scale_"):
+                term = (data[name[6:]] - self.problem.data[name[6:]].mean()).to_numpy()
+                yield scaled * np.add.outer(term, term)
+            else:
+                yield derivative * np.outer(own, own)
+
     def score(self):
         """The gradient and the information, in the order of the parameters."""
         derivatives, terms = dense_models.derivatives(self.points, self.model), self.terms(self.points)
         if "effect_variance" in self.model:
             derivatives = [share_a_level(self.points, self.points) if name == "effect_variance" else it for name, it in zip(self.model, derivatives)]
         derivatives = [dense_knots.between(self.points, self.points, {name: 1}, self.problem.knots) if name in dense_knots.SLOPES else it for name, it in zip(self.model, derivatives)]
+        if "scale" in self.problem.features:
+            derivatives = self.with_scale(derivatives)
         forms, traces, information = dense_gradient.parts_of(self.matrix(), derivatives, self.values, terms if terms.size else None, self.problem.reml)
         return (forms - traces) / 2, information

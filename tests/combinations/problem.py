@@ -31,6 +31,7 @@ class Problem:
 
     If the model needs them, it has `time`, `noise`, the replicate `day`, the effects' label `group` and the nugget's `kind` too.
     With `knots`, the coefficient of `height` varies, and perhaps that of `cheap`.
+    The terms of a scale are `upland` and `year`.
     """
 
     pattern: str
@@ -64,7 +65,7 @@ class Problem:
         return pd.concat([self.sites_at(rng, rng.random((count - len(repeated), 3))), repeated], ignore_index=True)
 
 
-def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False, has_slopes=False):
+def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False, has_slopes=False, has_scale=False):
     pattern, surface = pick(rng, *layouts.PATTERNS), layouts.Surface(rng, pick(rng, *layouts.SURFACES))
     data = shortened(surface.lay(pattern(rng, rows)))
     n, size = len(data), within(rng, 1e-3, 1e3)
@@ -96,6 +97,13 @@ def draw(rng, rows, is_rough=False, has_effects=False, has_kinds=False, has_slop
         data["kind"] = 1 + rng.permutation(np.r_[np.arange(6 * count) % count, rng.choice(count, n - 6 * count, p=rng.dirichlet(np.ones(count)))])
         parameters |= {f"nugget{kind}": float(shortened(size * within(rng, 1e-3, 30), 24)) for kind in range(2, count + 1)}
         features.append("kinds")
+    if has_scale:
+        # One term follows the map, and the other is far from zero.
+        along = data[surface.axes[1]].rank(pct=True)
+        data["upland"], data["year"] = shortened(np.sin(5 * along), 24), rng.integers(1990, 2020, n)
+        slopes = {"scale_upland": within(rng, 0.1, 1), "scale_year": -within(rng, 0.01, 0.05)}
+        parameters |= {name: float(shortened(it, 24)) for name, it in list(slopes.items())[: rng.integers(1, 3)]}
+        features.append("scale")
 
     intercept = bool(rng.random() < 0.75)
     candidates = ["height", surface.axes[1]] + ["soil"] * intercept + ["time"] * ("time" in data)

@@ -72,6 +72,8 @@ class Wording:
     def draw_names(self, rng):
         surface = self.problem.surface
         names = dict(zip(surface.axes, pick(rng, *GEOGRAPHIC_NAMES if surface.geographic else EUCLIDEAN_NAMES)))
+        # A term of the scale gives its name to a parameter.
+        names |= {name: name for name in self.problem.data.filter(["upland", "year"])}
         for role in rng.permutation([role for role in self.problem.data if role not in names]):
             names[str(role)] = pick(rng, *(name for name in AWKWARD + ["time"] * 12 if name not in names.values()))
         return names
@@ -88,7 +90,7 @@ class Wording:
     def worded(self, rng, table):
         table = table.reset_index(drop=True)
         units = dict.fromkeys(self.problem.surface.axes, self.length)
-        for name, unit in (units | {"value": self.value, "noise": self.value**2, "time": self.time, "height": self.height}).items():
+        for name, unit in (units | {"value": self.value, "noise": self.value**2, "time": self.time, "height": self.height, "year": self.height}).items():
             if name in table:
                 table[name] = table[name] * float(unit)
         if self.noise_is_sd and "noise" in table:
@@ -112,6 +114,7 @@ class Wording:
     def unit_of(self, parameter):
         units = {"variance": self.value**2, "nugget": self.value**2, "effect_variance": self.value**2, "range": self.length, "time_range": self.time}
         units["slope_variance"] = (self.value / (self.height if parameter == "slope_variance" else 1)) ** 2
+        units["scale_year"] = 1 / self.height
         return units.get(parameter.rstrip("234"), 1)
 
     def call(self, asked):
@@ -129,6 +132,7 @@ class Wording:
             "nugget_by": names.get("kind"),
             "slopes": [names[it] for name, it in dense_knots.SLOPES.items() if name in problem.parameters],
             "knots": problem.knots and problem.knots * self.length,
+            "scale": [name[6:] for name in problem.parameters if name.startswith("scale_")],
             "replicate": names.get("day"),
             "effects": names.get("group", "(site)" if "effect_variance" in problem.parameters else "none"),
             "covariates": [names[name] for name in problem.covariates if name != "soil"],

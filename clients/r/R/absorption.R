@@ -19,7 +19,7 @@ known_noise <- function(fit) if (is.null(known <- mark_of(fit, "noise"))) numeri
 
 row_variances <- function(fit) {
   terms <- c("variance", "variance2", "static_variance", "drift_variance")
-  sum(fit$parameters[terms], na.rm = TRUE) + row_nuggets(fit) + known_noise(fit)
+  (sum(fit$parameters[terms], na.rm = TRUE) + row_nuggets(fit)) * row_scales(fit)^2 + known_noise(fit)
 }
 
 # From 1 down to 0 for a row that is set aside. The precise rows are the fewest that could carry the fit.

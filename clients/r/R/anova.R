@@ -121,8 +121,9 @@ ratio_test <- function(small, large) {
   none <- function(why) list(df = df, statistic = statistic, p = NA_real_, remarks = paste("no p-value, as", why))
   # The values that turn the larger model into the smaller.
   absent <- c(ratio = 1, variance2 = 0, effect_variance = 0)
-  absent[grep("^slope_variance", names(large$parameters), value = TRUE)] <- 0
+  absent[grep("^(slope_variance|scale_)", names(large$parameters), value = TRUE)] <- 0
   held <- c(small$fixed, absent[setdiff(names(absent), names(small$parameters))])
+  if (has_local_term(large)) return(replace(none("a `local` term is worked out from the values"), "statistic", NA_real_))
   if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
   if (!small$converged || !large$converged) return(none("one of the fits has not converged"))
   if (length(small[["surplus"]]) != length(large[["surplus"]])) return(none("the fits count the Jacobian of different rows; fit both again"))
@@ -189,6 +190,7 @@ is_special_case <- function(small, large, held) {
   # A model without effects is a special case of one with any.
   ignored <- if (!"effect_variance" %in% names(small$parameters)) "effects"
   marks <- function(fit) as.list(fit$spatial$columns)[MARKS[setdiff(names(fit$spatial$marks), ignored)]]
+  scale <- function(fit) as.list(fit$spatial$columns)[small$spatial[["spread"]]$columns]
   # An extension that the smaller model lacks has further parameters, which may be fixed at anything.
   binding <- large$fixed[names(large$fixed) %in% c(names(small$parameters), names(held))]
   mean <- stats::model.matrix(small)
@@ -199,6 +201,7 @@ is_special_case <- function(small, large, held) {
   centre <- function(fit) if ("angle" %in% names(fit$parameters) && !is.null(fit$spatial[["centre"]])) as.double(fit$spatial$centre)
   slopes <- function(fit) paste(fit$spatial[["slopes"]], fit$spatial[["knots"]])[seq_along(small$spatial[["slopes"]])]
   all(names(small$parameters) %in% names(large$parameters)) && identical(slopes(small), slopes(large)) && identical(marks(small), marks(large)) &&
+    identical(scale(small), scale(large)) &&
     identical(in_time(small), in_time(large)) && (is.null(centre(small)) || identical(centre(small), centre(large))) &&
     identical(small$spatial[["transform"]], large$spatial[["transform"]]) &&
     small$spatial$geographic == large$spatial$geographic && isTRUE(all(held[names(binding)] == binding)) &&

@@ -1,7 +1,8 @@
 # The cluster says which covariances exist, so a new one needs no change here.
-describe_covariance <- function(cluster, name, transform = NULL, nuggets = 0, slopes = 0) {
+describe_covariance <- function(cluster, name, transform = NULL, nuggets = 0, slopes = 0, scale = NULL) {
   if (!is.character(name) || !length(name) || anyNA(name)) invalid("give the covariance by name, as in \"matern\"")
   further <- c(transform = transform, nuggets = if (nuggets) nuggets, slopes = if (slopes) slopes)
+  if (length(scale)) further["scale"] <- curl::curl_escape(paste(scale, collapse = "\n"))
   besides <- if (length(further)) paste0("?", paste0(names(further), "=", further, collapse = "&"))
   json <- request(cluster, "GET", paste0("/v1/covariances/", curl::curl_escape(paste(name, collapse = ",")), besides))
   list(name = json$name, names = vapply(json$parameters, `[[`, "", "name"), parameters = json$parameters, with_effects = json$with_effects)

@@ -54,12 +54,13 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   }
   file <- tempfile(fileext = ".csv")
   on.exit(unlink(file), add = TRUE)
-  model <- unstacked(object$spatial)
+  plain <- with_plain_spread(object)
+  model <- unstacked(plain$spatial)
   rows <- do.call(paste, c(unname(lapply(model$columns, exact)), sep = ","))
   writeLines(c(header_of(model), rows), file, useBytes = TRUE)
   flags <- c(
     like = file, missing = "none", dates = "none", draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
-    with = paste0(names(object$parameters), "=", exact(object$parameters), collapse = ","),
+    with = paste0(names(plain$parameters), "=", exact(plain$parameters), collapse = ","),
     value = model$values, vapply(mark_fields(model), paste, "", collapse = ",")
   )
   draws <- with_output(c("simulate", paste0("--", chartr("_", "-", names(flags)), "=", flags)), utils::read.csv)
@@ -80,7 +81,7 @@ plot.cholla <- function(x, which = 1:3, ...) {
   residuals <- to_gaussian(x, response_of(x)) - linear_mean(x)
   if (1 %in% which) draw_map(model$sites, response_of(x), names(model$frame)[1], model$geographic, hcl.colors(64), ...)
   if (2 %in% which) draw_map(model$sites, residuals, "residual", model$geographic, hcl.colors(64, "Blue-Red"), ...)
-  if (3 %in% which) draw_variogram(x, residuals, ...)
+  if (3 %in% which) draw_variogram(x, residuals / row_scales(x), ...)
   invisible(x)
 }
 

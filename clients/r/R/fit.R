@@ -43,6 +43,10 @@
 #' @param slopes,knots Up to four of the mean's coefficients that vary smoothly over the map, as in `~ raster + cheap` or by their
 #'   names, and the step between their knots, in the units of the range. Their variances are `slope_variance`,
 #'   `slope_variance2` and so on. There may be 1,000 knots in all.
+#' @param scale What the logarithm of the standard deviation is linear in, as in `~ splines::ns(lat, 5)`. Each term has a parameter
+#'   `scale_TERM`. One may be `local(KM)`, the roughness of the values within about that distance.
+#' @param scale_centre The terms' values where the variances are the parameters' own; by default their means, and 0 for
+#'   `local`, which comes last.
 #' @param time What a covariance in time, such as `"network"`, takes lags in; by default `~ time`. The date and the time of day may be two
 #'   columns, as in `c("date", "hour")`. Dates are counted in days.
 #' @param missing Cells that are gaps, such as `c(-999, 9999)`, or `"none"` if such usual codes are meant.
@@ -67,19 +71,20 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
                    cluster = NULL, progress = interactive(), method = NULL, covariance = "matern", crs = NULL,
                    information = c("expected", "observed"), intervals = NULL, level = 0.95, test = NULL,
                    product = NULL, noise = NULL, replicate = NULL, time = NULL, centre = NULL, effects = NULL, transform = NULL,
-                   missing = NULL, reading = NULL, nugget_by = NULL, slopes = NULL, knots = NULL) {
+                   missing = NULL, reading = NULL, nugget_by = NULL, slopes = NULL, knots = NULL, scale = NULL, scale_centre = NULL) {
   # `reml` removes the bias from what the mean absorbs (plain tests rejected the truth in 31 to 33% with a
   # trend, before they were corrected). Off, since it cannot compare different means. Turn it on for a trend or
   # many terms. See journal/bugs/absorbed-field.md.
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
   covariance <- covariance_for(split$formula, covariance)
-  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
+  spread <- choose_spread(scale, scale_centre)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading), spread = spread)
   model$effects <- split$reserved
   model <- with_slopes(with_transform(model, transform), slopes, knots)
   if (is.null(cluster)) cluster <- default_cluster()
   # Whether the sites have effects is for the cluster to decide.
-  covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]), length(model[["slopes"]])), TRUE)
+  covariance <- with_effects(describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]), length(model[["slopes"]]), spread_terms(model)), TRUE)
   optimize <- list(
     covariance = covariance$name, mean = model[["mean"]],
     name = as_utf8(deparse1(stats::formula(model$terms))),
@@ -95,13 +100,14 @@ cholla <- function(formula, data, coords = NULL, geographic = NULL, reml = FALSE
   for (message in fit$warnings) warning(warningCondition(message, class = "cholla_warning"))
   model$centre <- unlist(fit[["centre"]])
   mean <- estimates(fit[["coefficients"]], model$labels)
+  df <- c(fit$degrees_of_freedom, length(fit$parameters) - length(optimize$fixed) + length(mean$estimates))[1]
   remember_estimates(structure(class = "cholla", list(
     call = without_token(with_effects_apart(match.call(), split), cluster), terms = model$terms, na.action = model$na.action, spatial = model,
     domains = stats::setNames(covariance$parameters, covariance$names)[names(fit$parameters)],
     covariance = covariance$name, parameters = unlist(fit$parameters) + 0, coefficients = mean$estimates,
     vcov = list(mean = mean$covariance, covariance = estimates(fit$uncertainty)$covariance),
     information = fit[["information"]], intervals = interval_ends(fit[["intervals"]]), test = as_htest(fit[["test"]]),
-    loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = fit$degrees_of_freedom, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
+    loglik = if (is.null(fit$loglik)) NA_real_ else fit$loglik, df = df, reml = reml, fixed = unlist(optimize$fixed), converged = fit$converged,
     surplus = fit[["surplus"]], evaluations = fit$evaluations, warnings = as.character(fit$warnings), id = fit$id, cluster = remember(cluster),
     notes = as.character(fit[["notes"]]), meaning = as_record(fit[["meaning"]]), had_random_term = split$had_term, loan = loan, memo = new.env(parent = emptyenv())
   )))

@@ -26,7 +26,7 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
                               precision = c("mixed", "double"), cluster = NULL, method = NULL,
                               covariance = "matern", crs = NULL, product = NULL, noise = NULL, replicate = NULL,
                               time = NULL, centre = NULL, effects = NULL, transform = NULL, missing = NULL, reading = NULL,
-                              nugget_by = NULL, slopes = NULL, knots = NULL) {
+                              nugget_by = NULL, slopes = NULL, knots = NULL, scale = NULL, scale_centre = NULL) {
   method <- as_method(method)
   product <- as_product(product)
   precision <- match.arg(precision)
@@ -34,11 +34,12 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
   split <- split_effects(formula, effects)
   marks <- choose_marks(covariance, time, replicate, noise, split$mark, nugget_by)
   covariance <- covariance_for(split$formula, covariance)
-  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading))
+  spread <- choose_spread(scale, scale_centre)
+  model <- new_model(split$formula, data, coords, geographic, reml, crs, marks, centre, cluster, reading_options(missing, reading), spread = spread)
   model$effects <- split$reserved
   model <- with_slopes(with_transform(model, transform), slopes, knots)
   if (is.null(cluster)) cluster <- default_cluster()
-  covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]), length(model[["slopes"]]))
+  covariance <- describe_covariance(cluster, covariance, transform, length(model[["nugget_levels"]]), length(model[["slopes"]]), spread_terms(model))
   series <- lend_series(cluster, model)
   # `strict` tells why a point has no likelihood. Off, since an error would end an optimizer's run; turn it on
   # to debug. Nothing was measured. See journal/decisions/clients.md. `gradient` saves finite differences. Off, since it

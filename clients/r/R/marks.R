@@ -119,6 +119,7 @@ mark_fields <- function(model) {
     fields$slopes <- I(model$mean$covariates[match(model$slopes, coefficients_with_columns(model))])
     fields$knots <- model$knots
   }
+  if (length(model[["spread"]])) fields[c("scale", "scale_centre")] <- list(I(spread_terms(model)), I(model$spread$centre))
   fields$transform <- model[["transform"]]
   fields
 }

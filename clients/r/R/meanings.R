@@ -19,6 +19,7 @@ meaning_of <- function(model, covariance) {
     dated = if (!is.null(marks[["time"]])) model[["dated"]],
     levels = I(as_utf8(as.character(model[["nugget_levels"]]))),
     slopes = I(as_utf8(as.character(model[["slopes"]]))), knots = model[["knots"]],
+    scale = I(as.character(spread_terms(model))), scale_centre = I(as.double(model[["spread"]]$centre)), scale_basis = model[["spread"]][["basis"]],
     expressions = stats::setNames(lapply(computed, columns), texts(computed))
   )))
 }
@@ -51,8 +52,8 @@ record_of <- function(fit) {
 
 # The cluster's record, with its lists kept as lists when they are sent back.
 as_record <- function(json) {
-  for (name in intersect(names(json), c("coordinates", "response", "levels", "slopes"))) json[[name]] <- I(json[[name]])
-  if (length(json[["centre"]])) json$centre <- I(as.double(json$centre))
+  for (name in intersect(names(json), c("coordinates", "response", "levels", "slopes", "scale"))) json[[name]] <- I(json[[name]])
+  for (name in intersect(names(json), c("centre", "scale_centre"))) json[[name]] <- I(as.double(json[[name]]))
   if (length(json[["expressions"]])) json$expressions <- lapply(json$expressions, I)
   json
 }

@@ -108,7 +108,7 @@ vcov.cholla <- function(object, which = c("mean", "covariance"), ...) {
 logLik.cholla <- function(object, ...) {
   chkDots(...)
   contrasts <- stats::nobs(object) - object$reml * length(object$coefficients)
-  structure(maximum(object), df = object$df, nobs = contrasts, class = "logLik")
+  structure(maximum(object), df = if (has_local_term(object)) NA else object$df, nobs = contrasts, class = "logLik")
 }
 
 #' @rdname summary.cholla

@@ -9,12 +9,12 @@ IDLE_ROUNDS <- 10
 
 # Turns formulas and data into the cluster's columns, and keeps what is needed to do the same for new data.
 # If these are later rows for a fit, then `fitted` is its model.
-new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL, fitted = NULL) {
+new_model <- function(formula, data, coords, geographic, reml, crs, marks, centre = NULL, cluster = NULL, reading = NULL, fitted = NULL, spread = NULL) {
   use_reader(cluster, reading)
   if (is.character(coords) && is.null(names(coords))) coords <- stats::reformulate(sprintf("`%s`", coords), env = baseenv())
   formula <- stats::as.formula(formula)
-  uses_of <- function(data) c(uses_of_terms(without_subtracted(formula, data), data, "term"), uses_of_marks(with_clock(marks, names(data))))
-  source <- as_source(data, c(names_sought(c(formula, coords, marks)), if (is.character(coords)) coords), function(header) {
+  uses_of <- function(data) c(uses_of_terms(without_subtracted(formula, data), data, "term"), uses_of_spread(spread), uses_of_marks(with_clock(marks, names(data))))
+  source <- as_source(data, c(names_sought(c(formula, coords, marks, spread$terms)), if (is.character(coords)) coords), function(header) {
     sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
     foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header), typed_columns(uses_of(header), formula))))
   })
@@ -55,12 +55,16 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   kinds <- nugget_levels(marked[["nugget_by"]])
   shown <- at_new_sites(marked[names(marked) != "effects"])
   marked <- mark_matrix(marked, replicates, groups)
-  frame <- refusing(do.call(stats::model.frame, list(formula, located$data, sites = sites, marks = marked, drop.unused.levels = TRUE)), type_notes(used))
+  for (name in intersect(all.vars(spread$terms), all.vars(formula[[2]]))) invalid("`", name, "` is what the model explains, so it cannot be in `scale`; use local(KM)")
+  if (length(spread)) spread <- learn_spread(spread, located$data)
+  besides <- list(sites = sites, marks = marked, spread = spread_matrix(spread, located$data))
+  frame <- refusing(do.call(stats::model.frame, c(list(formula, located$data), besides, drop.unused.levels = TRUE)), type_notes(used))
   for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete", type_notes(used))
   for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"), stacked$rows)
   response <- unname(stats::model.response(frame))
+  if (is.logical(response)) invalid("the formula needs one numeric response; for the chance of being above a limit, model the value itself and give predict() a `limit`")
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
   for (name in if (is.null(fitted)) lone_factors(frame)) invalid("a factor needs 2 or more levels, and `", name, "` has 1; drop it")
@@ -71,7 +75,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, groups = groups, dated = dated, reading = reading, centre = if (!is.null(centre)) as.double(centre)
   )
-  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), at_new_sites(marks))
+  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), at_new_sites(marks), spread$terms)
+  model$spread <- spread
   columns <- with_outside(located$data, evaluated_again)
   model$tied <- unlist(lapply(evaluated_again, tied_variables, columns), use.names = FALSE)
   if (length(kinds)) {
@@ -97,7 +102,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     covariates <- setdiff(names(model$columns)[-seq_len(ncol(sites) + length(marks))], "value")
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
-  model
+  with_spread(model, spread, frame[["(spread)"]])
 }
 
 refuse_misread_columns <- function(formula, data) {
@@ -181,7 +186,7 @@ refuse_factor_as_number <- function(warning) {
 }
 
 uses_at_new_sites <- function(model) {
-  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), uses_of_marks(at_new_sites(model[["marks"]])))
+  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), uses_of_spread(model[["spread"]]), uses_of_marks(at_new_sites(model[["marks"]])))
 }
 
 # The data, with the variables that the formulas find elsewhere and that have a number for each row. New sites need their own.

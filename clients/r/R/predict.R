@@ -66,6 +66,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   normal <- if (length(logs)) logs else columns
   if (!is.null(limit)) columns$exceedance <- stats::pnorm(to_gaussian(object, limit), normal[[1]], sqrt(normal[[2]]), lower.tail = FALSE)
   columns[names(logs)] <- logs
+  columns$scale <- found[["scale"]]
   if (nsim > 0) columns <- cbind(columns, found[startsWith(names(found), "draw")] + new$offset)
   prediction <- if (is.null(source[["sites"]])) {
     table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
@@ -86,9 +87,11 @@ with_other_data <- function(fit, data, cluster) {
   marks <- old[["marks"]][names(old[["marks"]]) != "pollutant"]
   is_geometry <- identical(old[["origin"]], "geometry")
   as_fitted <- function(formula) with_constants(formula, old[["constants"]])
+  spread <- old[["spread"]]
+  if (length(spread)) spread$terms <- as_fitted(spread$terms)
   model <- new_model(
     as_fitted(users_formula(old)), data, if (!is_geometry) as_fitted(old$coords), old$geographic, fit$reml, if (!is_geometry && !identical(old[["crs"]], "EPSG:4326")) old[["crs"]],
-    lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old
+    lapply(marks, as_fitted), old[["centre"]], cluster, old[["reading"]], old, spread
   )
   model <- with_slopes(with_transform(model, old[["transform"]]), old[["slopes"]], old[["knots"]])
   # The levels are matched below, and the caller warns of a fit that has not converged.
@@ -181,7 +184,10 @@ as_new_sites <- function(model, source, widths = NULL) {
     invalid("the data's times are ", kind, ", so the new sites need ", kind, " too")
   }
   marked <- mark_matrix(marks, model$replicates, model[["groups"]], union(model[["pair"]]$labels, model$xlevels[["pollutant"]]))
-  list(sites = sites, marks = marks[names(marks) != "effects"], columns = cluster_columns(model, sites, marked, design), offset = offset_of(frame))
+  spread <- model[["spread"]]
+  if (length(spread)) spread$terms <- with_constants(spread$terms, constants)
+  columns <- with_spread_columns(cluster_columns(model, sites, marked, design), spread, spread_matrix(spread, data))
+  list(sites = sites, marks = marks[names(marks) != "effects"], columns = columns, offset = offset_of(frame))
 }
 
 # Expressions are worked out together with the data's `inputs`, so that one such as `factor(code, labels = names)` meets the
@@ -299,7 +305,7 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   found <- naming_own_rows(data, stop_if_failed(run_series(cluster, series, list(asked), 1, progress)[[1]]))$prediction
   for (message in found[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   rows <- if (is.null(found[["file"]])) {
-    data.frame(found[names(found) %in% c("mean", "variance", "lower", "upper", LOG_COLUMNS)])
+    data.frame(found[names(found) %in% c("mean", "variance", "lower", "upper", LOG_COLUMNS, "scale")])
   } else {
     from_csv(download(cluster, found$file))
   }

@@ -153,11 +153,14 @@ hold_out <- function(fit, fold, cluster, progress) {
   # A fold may hold all the rows of a replicate.
   options <- if (MARKS[["replicate"]] %in% names(columns)) list(new_replicates = TRUE)
   known <- if ("noise" %in% names(fit$spatial[["marks"]])) columns[[MARKS[["noise"]]]]
-  found <- data.frame(mean = numeric(length(fold)), variance = row_nuggets(fit) + if (is.null(known)) 0 else known)
+  found <- data.frame(mean = numeric(length(fold)), variance = if (is.null(known)) 0 else known)
+  nuggets <- rep_len(row_nuggets(fit), length(fold))
   for (held in split(seq_along(fold), fold)) {
     rest <- list(columns = lapply(columns, `[`, -held), stacked = users_rows(fit$spatial)[-held])
     narrow <- narrowed(fit, held)
-    found[held, ] <- found[held, ] + gaussian_part(run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress))
+    kriged <- run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress)
+    found$variance[held] <- found$variance[held] + nuggets[held] * if (is.null(kriged[["scale"]])) 1 else kriged$scale^2
+    found[held, ] <- found[held, ] + gaussian_part(kriged)[c("mean", "variance")]
     found$variance[narrow$unknown] <- Inf
   }
   unscored <- sum(is.infinite(found$variance))

@@ -26,7 +26,9 @@ cholla_likelihood(
   reading = NULL,
   nugget_by = NULL,
   slopes = NULL,
-  knots = NULL
+  knots = NULL,
+  scale = NULL,
+  scale_centre = NULL
 )
 }
 \arguments{
@@ -90,6 +92,12 @@ already. A row then needs only one of them, and new sites name one in the column
 \item{slopes, knots}{Up to four of the mean's coefficients that vary smoothly over the map, as in \code{~ raster + cheap} or by their
 names, and the step between their knots, in the units of the range. Their variances are \code{slope_variance},
 \code{slope_variance2} and so on. There may be 1,000 knots in all.}
+
+\item{scale}{What the logarithm of the standard deviation is linear in, as in \code{~ splines::ns(lat, 5)}. Each term has a parameter
+\code{scale_TERM}. One may be \code{local(KM)}, the roughness of the values within about that distance.}
+
+\item{scale_centre}{The terms' values where the variances are the parameters' own; by default their means, and 0 for
+\code{local}, which comes last.}
 }
 \value{
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern

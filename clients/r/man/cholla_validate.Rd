@@ -14,7 +14,8 @@ cholla_validate(
   level = 0.95,
   cluster = NULL,
   progress = interactive(),
-  screen = FALSE
+  screen = FALSE,
+  by = NULL
 )
 
 \method{plot}{cholla_validation}(x, ...)
@@ -38,6 +39,8 @@ cholla_regions(prediction, regions, weights = 1, limit = NULL, scale = NULL)
 
 \item{screen}{Flag faulty sensors: rows that are this many standard errors off (4 if \code{TRUE}), and stretches of one site's
 rows. The column \code{flagged} then has the length of the fault that each row is in, or 0.}
+
+\item{by}{A label for each row, as for \code{groups}. The result's \code{by} then has the scores of each level.}
 
 \item{x}{A validation. \code{plot()} maps its standardized residuals.}
 
@@ -63,6 +66,7 @@ its fold, determines a coefficient of the mean has no prediction, and is not sco
 Nor are rows that a huge known noise sets aside. If there are any, the column \code{set_aside} marks them.
 Under a \code{transform} all are in the value's own units, but \code{z} is that of its logarithm, whose \code{log_mean} and \code{log_variance} follow.
 Where sites repeat and no folds were asked for, its \code{by_site} is the same with each whole site left out, which shows how well the model maps.
+A warning says so if coverage differs between regions by more than chance.
 \code{cholla_regions()} returns a data frame with a row for each region.
 }
 \description{

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::statistics::distinct_columns;
 use super::{
     Derivatives, Effects, Error, Estimates, GradientBy, IntervalOf, Mean, Method, NewSites, Parameters,
-    Precision, Prediction, Product, Regions, Report, Transform, covariance_of, invalid,
+    Precision, Prediction, Product, Regions, Report, Transform, covariance_of, invalid, with_scale,
 };
 
 /// A request for one log-likelihood.
@@ -126,6 +126,13 @@ pub struct NewEvaluation {
     /// The step between the knots of those coefficients, in the units of the range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub knots: Option<f64>,
+    /// Columns that the logarithm of the standard deviation is linear in, each with a parameter `scale_NAME`. One may be `local(KM)`:
+    /// the roughness of the values within about that distance.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale: Vec<String>,
+    /// The values of those at which the variances are the parameters' own. Their means over the dataset unless given, and 0 for `local`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale_centre: Vec<f64>,
     // Lets a fold hold a whole replicate. Off, since an unknown label is usually a mistake. Turn it on for
     // cross-validation, as the clients do. Nothing was measured. See journal/decisions/schema.md.
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
@@ -176,6 +183,8 @@ impl NewEvaluation {
             nugget_by,
             knots: (!slopes.is_empty()).then_some(knots),
             slopes,
+            scale: model.scale_terms().map(Into::into).collect(),
+            scale_centre: model.scale_centre().to_vec(),
             new_replicates,
             centre,
         }
@@ -190,6 +199,7 @@ impl NewEvaluation {
             nugget_by: self.nugget_by.clone(),
             slopes: self.slopes.clone(),
             knots: self.knots.unwrap_or(0.0),
+            scale: self.scale.clone(),
             new_replicates: self.new_replicates,
             centre: self.centre,
             checks_labels: false,
@@ -200,9 +210,9 @@ impl NewEvaluation {
     pub fn model(&self) -> Result<Model, Error> {
         let given = self.parameters.model(self.covariance.as_deref(), self.transform)?;
         let model = Effects::added_to(self.effects.as_ref(), given, given.effect_variance().is_some())?;
-        super::with_slopes(model, &self.slopes, self.knots)?
-            .with_all(Parameters::from(&given).iter())
-            .map_err(invalid)
+        let model = super::with_slopes(model, &self.slopes, self.knots)?;
+        let model = model.with_all(Parameters::from(&given).iter()).map_err(invalid)?;
+        with_scale(model, &self.scale, &self.scale_centre)
     }
 }
 

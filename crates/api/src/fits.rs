@@ -91,6 +91,13 @@ pub struct Optimize {
     /// The step between the knots of those coefficients, in the units of the range.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub knots: Option<f64>,
+    /// Columns that the logarithm of the standard deviation is linear in, each with a parameter `scale_NAME`. One may be `local(KM)`:
+    /// the roughness of the values within about that distance.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale: Vec<String>,
+    /// The values of those at which the variances are the parameters' own. Their means over the dataset unless given, and 0 for `local`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale_centre: Vec<f64>,
     /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
     /// centre unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -110,7 +117,8 @@ impl Optimize {
     /// The model that is searched, with [placeholders](Model::of) for values. It lacks effects and nuggets that only the data can decide on.
     pub fn model(&self) -> Result<Model, Error> {
         let is_named = [&self.start, &self.fixed].iter().any(|it| it.get(EFFECT_VARIANCE.name).is_some());
-        let model = model_named(self.covariance.as_deref(), self.transform)?;
+        let model = model_named(self.covariance.as_deref(), self.transform)?.with_scale(&self.scale);
+        let model = model.and_then(|it| it.with_scale_centre(&self.scale_centre)).map_err(invalid)?;
         let model = super::with_slopes(model, &self.slopes, self.knots)?;
         Effects::added_to(self.effects.as_ref(), model.with_kinds(self.kinds).map_err(invalid)?, is_named)
     }
@@ -125,6 +133,7 @@ impl Optimize {
             nugget_by: self.nugget_by.clone(),
             slopes: self.slopes.clone(),
             knots: self.knots.unwrap_or(0.0),
+            scale: self.scale.clone(),
             new_replicates: false,
             centre: self.centre,
         }
@@ -195,6 +204,12 @@ pub struct Fit {
     /// The step between their knots.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub knots: Option<f64>,
+    /// The terms of its scale, if the search has one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale: Vec<String>,
+    /// Once it is done: their values where the scale is 1. Give it to evaluations of this model on other rows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale_centre: Vec<f64>,
     /// For anisotropy with `lon,lat`: where `angle` is measured. Give it to evaluations of this model on other rows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<[f64; 2]>)]
@@ -239,6 +254,8 @@ impl Meaning {
             covariance: fit.covariance.clone(),
             transform: fit.transform,
             centre: fit.centre,
+            scale: fit.scale.clone(),
+            scale_centre: fit.scale_centre.clone(),
             noise: self.noise.or_else(|| fit.noise.clone()),
             replicate: self.replicate.or_else(|| fit.replicate.clone()),
             nugget_by: self.nugget_by.or_else(|| fit.nugget_by.clone().filter(|_| self.response.len() < 2)),

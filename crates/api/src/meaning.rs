@@ -70,6 +70,15 @@ pub struct Meaning {
     /// The step between their knots.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub knots: Option<f64>,
+    /// The terms of the scale, as the cluster has them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub scale: Vec<String>,
+    /// Their values where the scale is 1.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub scale_centre: Vec<f64>,
+    /// If a client made those from the data, as it does a spline's knots: any text that tells one such basis from another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scale_basis: Option<String>,
     /// Each variable above is a column, unless it is listed here with the columns that it is computed from, as in
     /// `{"log(zinc)": ["zinc"]}`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -98,6 +107,9 @@ pub struct Transferred {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<[f64; 2]>)]
     pub centre: Option<Centre>,
+    /// The `scale_centre` that they must have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale_centre: Vec<f64>,
     /// What to say of anything that is made from them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
@@ -123,11 +135,12 @@ impl Meaning {
     ) -> Result<Transferred, Error> {
         let models = [self.model()?, to.model()?];
         let warnings = Vec::from_iter((self.converged == Some(false)).then(|| UNCONVERGED.into()));
-        let mut transferred = Transferred { centre: None, warnings };
+        let mut transferred = Transferred { warnings, ..Transferred::default() };
         for name in parameters {
             let role = match name {
                 _ if name.starts_with("nugget") => Role::Nugget,
                 _ if name == EFFECT_VARIANCE.name || slope_named(name).is_some() => Role::Effect,
+                _ if name.starts_with("scale_") => Role::Scale(0),
                 // It is the ratio of two pollutants' units.
                 "scale2" => Role::Variance,
                 _ => models[0].role(models[0].index(name).map_err(invalid)?),
@@ -140,9 +153,13 @@ impl Meaning {
                     transferred.centre = self.centre;
                     self.other_directions(to)
                 }
-                Role::Variance | Role::Nugget | Role::Effect | Role::Shift => {
-                    self.other_pollutants(to).or_else(|| self.other_scale(to))
+                Role::Variance | Role::Nugget | Role::Effect | Role::Scale(_) => {
+                    transferred.scale_centre = self.scale_centre_for(to);
+                    self.other_pollutants(to)
+                        .or_else(|| self.other_scale(to))
+                        .or_else(|| self.other_spread(to))
                 }
+                Role::Shift => self.other_pollutants(to).or_else(|| self.other_scale(to)),
             };
             if let Some(mismatch) =
                 mismatch.or_else(|| self.other_owner(name, to)).or_else(|| self.other_slope(name, to))
@@ -164,6 +181,12 @@ impl Meaning {
             )));
         }
         model_named(self.covariance.as_deref(), self.transform)
+    }
+
+    /// The centre of its scale, in the order of the terms of another.
+    fn scale_centre_for(&self, to: &Self) -> Vec<f64> {
+        let centre = |term| self.scale_centre.get(self.scale.iter().position(|it| it == term)?).copied();
+        to.scale.iter().map(centre).collect::<Option<_>>().unwrap_or_default()
     }
 
     // Each of the following describes a mismatch, if there is one.
@@ -229,6 +252,35 @@ impl Meaning {
         // A model of one pollutant may take the parameters of the first of two.
         let count = self.response.len().min(to.response.len());
         self.other_formulas("response was", &self.response[..count], to, &to.response[..count])
+    }
+
+    /// The standard deviation varies otherwise from row to row.
+    fn other_spread(&self, to: &Self) -> Option<String> {
+        let named = |it: &Self| match &it.scale[..] {
+            [] => "no scale".into(),
+            terms => format!("the scale `{}`", terms.join(", ")),
+        };
+        let (centre, bases) =
+            (self.scale_centre_for(to), self.scale_basis.as_ref().zip(to.scale_basis.as_ref()));
+        if self.scale.len() != to.scale.len() || self.scale.iter().any(|term| !to.scale.contains(term)) {
+            Some(format!("the fit has {}, and this model has {}", named(self), named(to)))
+        } else if bases.is_some_and(|(own, other)| own != other) {
+            Some(format!(
+                "the terms of {} were made from the fit's own rows, and these give others",
+                named(self)
+            ))
+        } else if !centre.is_empty() && !to.scale_centre.is_empty() && centre != to.scale_centre {
+            Some(format!(
+                "the fit has the `scale_centre` {centre:?}, and this model has {:?}",
+                to.scale_centre
+            ))
+        } else {
+            self.scale
+                .iter()
+                .any(|term| covariance::Local::is_named(term))
+                .then(|| self.other_distances(to))
+                .flatten()
+        }
     }
 
     /// The parameter belongs to other rows: those of another level, or those that share an effect.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Bound;
 
-use covariance::{Extension, FAMILIES, Model};
+use covariance::{Extension, FAMILIES, Model, ScaleError};
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
@@ -45,6 +45,16 @@ impl Parameters {
 pub fn model_named(covariance: Option<&str>, transform: Option<Transform>) -> Result<Model, Error> {
     let model = covariance.map_or(Ok(Model::of(FAMILIES[0])), Model::named).map_err(invalid)?;
     Ok(model.transformed(transform.map(Into::into)))
+}
+
+/// A model from [named values](Parameters::model), with its scale in the order of these `terms`, and with this `centre`. It must have a
+/// parameter for just those terms.
+pub fn with_scale(model: Model, terms: &[String], centre: &[f64]) -> Result<Model, Error> {
+    if let Some(term) = model.scale_terms().find(|term| !terms.iter().any(|it| it == term)) {
+        return Err(invalid(ScaleError::Unnamed(term.into())));
+    }
+    let ordered = model.with_scale(terms).and_then(|it| it.with_all(Parameters::from(&model).iter()));
+    ordered.and_then(|it| it.with_scale_centre(centre)).map_err(invalid)
 }
 
 /// What a `covariance` field says of this model: nothing, if that is the default.
@@ -165,8 +175,8 @@ impl From<&Model> for Covariance {
             Bound::Excluded(value) => Some(Limit { value, included: false }),
             Bound::Unbounded => None,
         };
-        let described = |parameter: &covariance::Parameter| Parameter {
-            name: parameter.name.into(),
+        let described = |(parameter, name): (&covariance::Parameter, &str)| Parameter {
+            name: name.into(),
             description: parameter.description.into(),
             domain: parameter.domain.to_string(),
             lower: limit(parameter.domain.lower),
@@ -174,7 +184,7 @@ impl From<&Model> for Covariance {
             start: parameter.role.search().map(|search| search.start),
         };
         let [parameters, with_effects] =
-            [*model, model.with_effects()].map(|it| it.parameters().map(described).collect());
+            [*model, model.with_effects()].map(|it| it.parameters().zip(it.names()).map(described).collect());
         Self { name: model.name(), description: model.description(), parameters, with_effects }
     }
 }

@@ -232,6 +232,9 @@ pub struct Prediction {
     /// Its variance. The nugget and any known noise are on this scale.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub log_variance: Vec<f64>,
+    /// For new sites under a `scale`: what multiplies the standard deviations there. A new measurement has the nugget times its square.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale: Vec<f64>,
     /// With `predict_at` or `draws`, and for rows that are left out, all those are columns of a CSV file instead. This is its id among
     /// your datasets, for `GET /v1/datasets/{id}/content`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -262,7 +265,7 @@ pub struct Prediction {
 
 impl Prediction {
     /// The fields that have a number for each site or are empty, by name, in the order of a file's columns.
-    pub fn columns_mut(&mut self) -> [(&'static str, &mut Vec<f64>); 7] {
+    pub fn columns_mut(&mut self) -> [(&'static str, &mut Vec<f64>); 8] {
         [
             ("mean", &mut self.mean),
             ("variance", &mut self.variance),
@@ -271,6 +274,7 @@ impl Prediction {
             ("exceedance", &mut self.exceedance),
             ("log_mean", &mut self.log_mean),
             ("log_variance", &mut self.log_variance),
+            ("scale", &mut self.scale),
         ]
     }
 

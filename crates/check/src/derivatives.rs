@@ -28,6 +28,8 @@ pub enum Term {
     Coupled(usize),
     /// The sites' noises, if some are known. Without them the covariance matrix is the relative derivative by the variance.
     Noise,
+    /// Not a symmetric matrix: this centred term of the [scale](covariance::Scale), times the covariance matrix.
+    Scale(usize),
 }
 
 /// With `X = U [w G]`, and `Q` for the approximate inverse `U U'`. Padding takes no part in any `D`.

@@ -15,6 +15,7 @@ pub const PLAIN: Setting = Setting {
     large_logarithms: 0.0,
     nugget: 0.0,
     noise_error: 0.0,
+    log_scales: None,
     scaling: None,
     data_rounding: None,
     within: None,

@@ -80,7 +80,7 @@ impl Checked {
             (slip + length * norm / (1.0 - norm) + sum_error * length) * (along.residual + slack)
                 + length * slack
                 + (entry_error + sum_error * sill) * self.defects.absolute(along)
-                + (trend.len() + 3) as f64 * ROUNDOFF * size
+                + (trend.len() + 8) as f64 * ROUNDOFF * size
         };
         let ([mean, mean_error], [doubt, most_doubt]) =
             self.with_fitted_mean(&site.vectors, trend, gap_error);

@@ -195,7 +195,7 @@ impl<'a> Judge<'a> {
                 + self.of_own_noise * site.deviation * defects.energy(along)
                 + within * defects.within.as_ref().map_or(0.0, |it| it.deviation_error(along))
                 + within * defects.noise_error * defects.energy(along)
-                + (trend.len() + 3) as f64 * ROUNDOFF * size
+                + (trend.len() + 8) as f64 * ROUNDOFF * size
         };
         let norm = |squares: f64| squares.sqrt();
         let doubt = norm(self.doubts(site.gaps, trend).map(|gap| gap * gap).sum());

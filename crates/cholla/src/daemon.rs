@@ -36,6 +36,8 @@ fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
         // A sleeping thread keeps pages that others have freed.
         .thread_keep_alive(Duration::from_secs(1))
         .thread_name(name)
+        // Only the pages that are used take memory.
+        .thread_stack_size(8 << 20)
         .enable_all()
         .build()
         .map_err(Error::doing("start threads"))

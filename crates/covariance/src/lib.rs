@@ -9,6 +9,7 @@ mod expansions;
 mod extension;
 mod family;
 mod generator;
+mod local;
 mod mean;
 mod model;
 mod nuggets;
@@ -16,6 +17,7 @@ mod octave;
 mod panel;
 mod parameter;
 mod pollutants;
+mod scale;
 pub mod simulate;
 mod slopes;
 mod small_factor;
@@ -30,12 +32,14 @@ pub use generator::{
     Accuracy, Covariance, Draw, Draws, NoiseLevels, NoiseSample, Precise, Sample, Sampler, Sampling,
     StationNoise, Urn,
 };
+pub use local::Local;
 pub use mean::{Design, Logs, MAX_COVARIATES, Mean, MeanError, Untransformed};
 pub use model::{Model, ModelError};
 pub use nuggets::Nuggets;
 pub use panel::{Irregularity, Pattern, Term, TooManyStations};
 pub use parameter::{Domain, MAX_STATIONS, Parameter, Role, Search, Transform};
 pub use pollutants::Coregionalization;
+pub use scale::{MOST_EXPONENT, MOST_SCALE_TERMS, Scale, ScaleError, ScaleTotals};
 pub use slopes::{MAX_KNOTS, check_knots, slope_named};
 pub use small_factor::SmallFactor;
 pub use terms::{AllRows, Noises, Products, SHOW_SPREAD, Terms, trust};

@@ -13,7 +13,7 @@ use tile::{Intact, Twofold, checksum_of};
 
 use crate::terms::{AllRows, Products, Terms, combine, exact_sum, precise_dot};
 use crate::transformation::{self, Basis, NoLogarithm};
-use crate::{Blocks, MAX_KNOTS, MAX_LEVELS, SmallFactor, Vector};
+use crate::{Blocks, MAX_KNOTS, MAX_LEVELS, Scale, ScaleError, SmallFactor, Vector};
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
@@ -100,6 +100,8 @@ pub enum MeanError {
     KnotsTooClose,
     #[error(transparent)]
     NoLogarithm(#[from] NoLogarithm),
+    #[error(transparent)]
+    Scale(#[from] ScaleError),
 }
 
 /// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, the loadings
@@ -119,6 +121,8 @@ pub struct Design {
     far_out: Vec<usize>,
     /// What the residual is of, unless that is the values themselves.
     logs: Option<Arc<Logs>>,
+    /// If it is [scaled](Self::scaled): the design that it is from, and what each row was multiplied by.
+    scaled: Option<(Arc<Design>, Paged<f64>)>,
     /// Of the weights, the volume, the levels and the knots.
     seal: u64,
 }
@@ -162,7 +166,8 @@ impl Design {
         let (mean, far_out, mut weights) = (plain.mean.clone(), plain.far_out.clone(), plain.weights.clone());
         weights[0] = less_fit(&logs, &weights[1..], mean.terms());
         weights.resize(vectors.len(), vec![0.0; mean.terms()]);
-        Self { mean, vectors, weights, far_out, logs: Some(logs), knots: Vec::new(), ..*plain }.sealed()
+        Self { mean, vectors, weights, far_out, logs: Some(logs), scaled: None, knots: Vec::new(), ..*plain }
+            .sealed()
     }
 
     /// The same with an indicator for each of so many `levels`, given that `of_row`. They are no terms of the mean, so their weights are zero.
@@ -173,6 +178,43 @@ impl Design {
         );
         self.weights.splice(1..1, vec![vec![0.0; self.mean.terms()]; levels]);
         Self { levels, ..self }.sealed()
+    }
+
+    /// The same with each row divided by its `scale`, given the rows' `terms`. The indicators and loadings stay, since the scale multiplies the
+    /// effects too. Each page is made when it is first read.
+    pub fn scaled(self: Arc<Self>, scale: Scale, terms: &[Paged<f64>]) -> Self {
+        let (rows, terms) = (self.vectors[0].len(), terms.to_vec());
+        let factors =
+            Paged::lazy(rows, CHUNK, move |page| page.map(|row| scale.at(&terms, row, -1.0)).collect());
+        let divided = |nth: usize| {
+            if (1..=self.levels).contains(&nth) {
+                return self.vectors[nth].clone();
+            }
+            let (given, factors) = (self.clone(), factors.clone());
+            Paged::lazy(rows, CHUNK, move |page| {
+                page.map(|row| given.vectors[nth][row] * factors[row]).collect()
+            })
+        };
+        Self {
+            mean: self.mean.clone(),
+            vectors: (0..self.vectors.len()).map(divided).collect(),
+            weights: self.weights.clone(),
+            far_out: self.far_out.clone(),
+            knots: self.knots.clone(),
+            logs: self.logs.clone(),
+            scaled: Some((self.clone(), factors)),
+            ..*self
+        }
+    }
+
+    /// Itself, or the one that it was [scaled](Self::scaled) from.
+    pub fn unscaled(&self) -> &Self {
+        self.scaled.as_ref().map_or(self, |it| &it.0)
+    }
+
+    /// What a row has been divided by.
+    pub fn scale_of(&self, row: usize) -> f64 {
+        self.scaled.as_ref().map_or(1.0, |it| it.1[row].recip())
     }
 
     /// The same with the loadings on some `knots`, after any indicators. Each row lists its own, by the places of their knots.
@@ -266,11 +308,16 @@ impl Design {
 
     /// Whether its one vector is the values as they were given, which no rounding has touched.
     pub fn is_exact(&self) -> bool {
-        self.vectors.len() == 1 && self.logs.is_none()
+        self.vectors.len() == 1 && self.logs.is_none() && self.scaled.is_none()
     }
 
     /// A bound on the error of an entry, in roundoffs.
     pub fn size(&self, vector: usize, row: usize) -> f64 {
+        if let Some((given, factors)) = self.scaled.as_ref().filter(|_| !(1..=self.levels).contains(&vector))
+        {
+            let own = (Scale::ROUNDINGS + 1.0) * self.vectors[vector][row].abs();
+            return given.size(vector, row) * factors[row] + own;
+        }
         match &self.logs {
             Some(logs) if vector == 0 => logs.residual(Vector::Log, logs.given().row(row)).1,
             Some(logs) if vector > self.regressors() => logs.residual(Vector::Slope, logs.given().row(row)).1,
@@ -470,6 +517,7 @@ impl Weights {
             knots: Vec::new(),
             far_out: Vec::new(),
             logs: None,
+            scaled: None,
             seal: 0,
         };
         design.sealed()
@@ -514,7 +562,10 @@ impl Logs {
 
 impl Intact for Design {
     fn is_intact(&self) -> bool {
-        self.vectors.is_intact() && self.logs.is_intact() && self.checksum() == self.seal
+        self.vectors.is_intact()
+            && self.logs.is_intact()
+            && self.scaled.as_ref().is_none_or(|it| it.0.is_intact() && it.1.is_intact())
+            && self.checksum() == self.seal
     }
 }
 

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::family::matern::Matern;
+use crate::scale::{self, ScaleError, ScaleTerms};
 use crate::{
     Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, nuggets, slopes,
     transformation,
@@ -20,7 +21,8 @@ const USUAL_RANGE: f64 = 1e19;
 /// `variance * correlation(distance / range)`, plus `nugget` on the diagonal.
 ///
 /// The parameters have one order, which values, gradients and tables all follow: `variance`, `range`, the
-/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, any further nuggets, the variances of any slopes, and that of any [`Transformation`].
+/// family's shape, `nugget`, those of any [extensions](Extension), any `effect_variance`, any further nuggets, the variances of any slopes,
+/// those of any [scale](crate::Scale), and that of any [`Transformation`].
 /// Values are not checked until [`validate`](Self::validate).
 #[derive(Clone, Copy)]
 pub struct Model {
@@ -32,6 +34,7 @@ pub struct Model {
     further_nuggets: u8,
     /// How many coefficients [vary over the map](slopes).
     slopes: u8,
+    scale: ScaleTerms,
     transformation: Option<Transformation>,
     values: [f64; Model::MOST_PARAMETERS],
 }
@@ -63,6 +66,9 @@ pub enum ModelError {
     /// It is bivariate, and the rows do not suit that.
     #[error("`bivariate` takes two pollutants, which are the levels of `nugget_by`, and no known `noise`")]
     Pollutants,
+    /// It cannot have this scale.
+    #[error(transparent)]
+    Scale(#[from] ScaleError),
     /// One model cannot have both.
     #[error("the covariances `{}` and `{}` do not combine; choose one", .0.name(), .1.name())]
     Clash(Extension, Extension),
@@ -81,7 +87,7 @@ pub enum ModelError {
     #[error("parameter `{name}` is missing; the covariance `{}` needs {}", model.name(), model.names().join(", "))]
     Missing {
         /// Which parameter.
-        name: &'static str,
+        name: String,
         /// A model of the family that was asked for.
         model: Box<Model>,
     },
@@ -89,7 +95,7 @@ pub enum ModelError {
     #[error("parameter `{name}` is {value:?}, but must be {domain}")]
     Outside {
         /// Which parameter.
-        name: &'static str,
+        name: String,
         /// What it was.
         value: f64,
         /// What it may be.
@@ -99,7 +105,7 @@ pub enum ModelError {
 
 impl Model {
     /// The most parameters that a model may have. A fixed limit lets a model be copied like a number.
-    pub const MOST_PARAMETERS: usize = 24;
+    pub const MOST_PARAMETERS: usize = 32;
 
     /// The Matérn model.
     pub fn matern(variance: f64, range: f64, smoothness: f64, nugget: f64) -> Self {
@@ -118,6 +124,7 @@ impl Model {
             has_effects: extensions[Extension::Network as usize],
             further_nuggets: extensions[Extension::Bivariate as usize].into(),
             slopes: 0,
+            scale: ScaleTerms::default(),
             transformation: None,
             values: [0.0; Model::MOST_PARAMETERS],
         };
@@ -237,6 +244,37 @@ impl Model {
         self.slopes.into()
     }
 
+    /// The same covariance with a scale of just these `terms`, and no centre. The parameters of new ones are zero.
+    pub fn with_scale(self, terms: &[impl AsRef<str>]) -> Result<Self, ModelError> {
+        let scale = ScaleTerms::new(&terms.iter().map(AsRef::as_ref).collect_vec())?;
+        if scale.count > 0 && (self.is_of_panels() || self.has(Extension::Bivariate)) {
+            return Err(ScaleError::Panel.into());
+        }
+        let other = Self { scale, values: [0.0; Self::MOST_PARAMETERS], ..self };
+        other.with_some(self.names().zip(self.values).filter(|(name, _)| other.index(name).is_ok()))
+    }
+
+    /// The same with the values of those terms at which the scale is 1. With none, they are left to the rows.
+    pub fn with_scale_centre(mut self, centre: &[f64]) -> Result<Self, ModelError> {
+        let is_valid = centre.len() == self.scale.count && centre.iter().all(|it| it.abs() <= 1e100);
+        if !is_valid && !centre.is_empty() {
+            return Err(ScaleError::Centre(self.scale.count).into());
+        }
+        let padded = || std::array::from_fn(|term| centre.get(term).copied().unwrap_or(0.0));
+        self.scale.centre = (!centre.is_empty()).then(padded);
+        Ok(self)
+    }
+
+    /// The terms of its scale.
+    pub fn scale_terms(&self) -> impl Iterator<Item = &str> {
+        self.scale.names().map(|name| &name[scale::PREFIX.len()..])
+    }
+
+    /// Their centre, if it has been given one.
+    pub fn scale_centre(&self) -> &[f64] {
+        self.scale.centre.as_ref().map_or(&[], |centre| &centre[..self.scale.count])
+    }
+
     /// How many nuggets it has.
     pub fn kinds(&self) -> usize {
         1 + usize::from(self.further_nuggets)
@@ -304,6 +342,7 @@ impl Model {
             .chain(self.has_effects.then_some(&EFFECT_VARIANCE))
             .chain(&nuggets::FURTHER[..self.further_nuggets.into()])
             .chain(&slopes::VARIANCES[..self.slopes.into()])
+            .chain(&scale::PARAMETERS[..self.scale.count])
             .chain(self.transformation.into_iter().flat_map(Transformation::parameters))
     }
 
@@ -313,8 +352,11 @@ impl Model {
     }
 
     /// The names of its parameters, in order.
-    pub fn names(&self) -> impl Iterator<Item = &'static str> + use<> {
-        self.parameters().map(|parameter| parameter.name)
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.parameters().map(|parameter| match parameter.role {
+            Role::Scale(term) => self.scale.names().nth(term).expect("each term has a name"),
+            _ => parameter.name,
+        })
     }
 
     /// The values of its parameters, in order.
@@ -353,7 +395,7 @@ impl Model {
             Role::Nugget | Role::Effect => self.variance(),
             Role::Variance | Role::Range | Role::Ratio(_) | Role::TimeRange => self.values[index],
             Role::Angle(_) => self.metric().anisotropy.map_or(1.0, |it| it.ratio).to_degrees(),
-            Role::Shape(_) | Role::Shift => 1.0,
+            Role::Shape(_) | Role::Scale(_) | Role::Shift => 1.0,
         }
     }
 
@@ -386,7 +428,7 @@ impl Model {
     }
 
     /// A valid model of the same family, from a value for every parameter. It has random effects if their variance is given,
-    /// and as many nuggets and slopes as are.
+    /// and as many nuggets and slopes as are. Unless it has a scale, it gets the terms whose parameters are given.
     pub fn with_all<'a>(
         mut self,
         given: impl IntoIterator<Item = (&'a str, f64)>,
@@ -397,9 +439,12 @@ impl Model {
         }
         self = self.with_kinds(Self::nuggets_among(given.iter().map(|pair| pair.0)))?;
         self = self.with_slopes(Self::slopes_among(given.iter().map(|pair| pair.0)))?;
+        if !self.has_scale() {
+            self = self.with_scale(&Self::scale_terms_among(given.iter().map(|pair| pair.0)))?;
+        }
         let model = self.with_some(given.iter().copied())?;
         match self.names().find(|&name| given.iter().all(|pair| pair.0 != name)) {
-            Some(name) => Err(ModelError::Missing { name, model: Box::new(self) }),
+            Some(name) => Err(ModelError::Missing { name: name.into(), model: Box::new(self) }),
             None => model.validate().map(|()| model),
         }
     }
@@ -423,10 +468,10 @@ impl Model {
 
     /// Checks each value against its parameter's domain.
     pub fn validate(&self) -> Result<(), ModelError> {
-        let mut pairs = self.parameters().zip(self.values);
-        match pairs.find(|(parameter, value)| !parameter.domain.contains(*value)) {
-            Some((&Parameter { name, domain, .. }, value)) => {
-                Err(ModelError::Outside { name, value, domain })
+        let mut all = itertools::izip!(self.parameters(), self.names(), self.values);
+        match all.find(|(parameter, _, value)| !parameter.domain.contains(*value)) {
+            Some((&Parameter { domain, .. }, name, value)) => {
+                Err(ModelError::Outside { name: name.into(), value, domain })
             }
             None => Ok(()),
         }
@@ -447,7 +492,7 @@ impl PartialEq for Model {
         (self.family.name(), self.extensions) == (other.family.name(), other.extensions)
             && (self.has_effects, self.further_nuggets) == (other.has_effects, other.further_nuggets)
             && self.slopes == other.slopes
-            && self.transformation == other.transformation
+            && (self.scale, self.transformation) == (other.scale, other.transformation)
             && self.values() == other.values()
     }
 }
@@ -469,17 +514,18 @@ impl Debug for Model {
 /// Between nodes a model travels by its names, so that nodes with different lists of families cannot mistake it.
 impl Serialize for Model {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.name(), self.transformation, self.names().zip(self.values()).collect_vec())
+        (self.name(), self.transformation, self.names().zip(self.values()).collect_vec(), self.scale_centre())
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Model {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (name, transformation, pairs) = <(String, _, Vec<(String, f64)>)>::deserialize(deserializer)?;
+        let (name, transformation, pairs, centre) =
+            <(String, _, Vec<(String, f64)>, Vec<f64>)>::deserialize(deserializer)?;
         let pairs = pairs.iter().map(|(name, value)| (name.as_str(), *value));
         Self::named(&name)
-            .and_then(|model| model.transformed(transformation).with_all(pairs))
+            .and_then(|model| model.transformed(transformation).with_all(pairs)?.with_scale_centre(&centre))
             .map_err(serde::de::Error::custom)
     }
 }
@@ -517,7 +563,9 @@ mod tests {
         }
         let message = good.with("smoothness", 0.0).validate().unwrap_err().to_string();
         assert_eq!(message, "parameter `smoothness` is 0.0, but must be above 0 and at most 10");
-        assert!(matches!(good.with_all([("variance", 1.0)]), Err(ModelError::Missing { name: "range", .. })));
+        assert!(
+            matches!(good.with_all([("variance", 1.0)]), Err(ModelError::Missing { name, .. }) if name == "range")
+        );
         assert!(matches!(good.with_some([("sill", 1.0)]), Err(ModelError::UnknownParameter { .. })));
     }
 }

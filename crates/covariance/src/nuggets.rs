@@ -40,13 +40,14 @@ impl Model {
         self.parameters().enumerate().filter(|(_, it)| is_one(it)).map(|(place, _)| place).collect()
     }
 
-    /// The variance of a row's error: its kind's nugget, and any known noise. The model must have been
+    /// The variance of a row's error: its kind's nugget times its squared scale, and any known noise. The model must have been
     /// [checked](MarkedSites::check_kinds) against those rows.
     pub fn noise(&self, rows: &MarkedSites, row: usize) -> f64 {
-        self.nugget_of(rows, row) + rows.sites().noise().map_or(0.0, |known| known[row])
+        self.nugget_of(rows, row) * self.scale().at(rows.sites().scale_terms(), row, 2.0)
+            + rows.sites().noise().map_or(0.0, |known| known[row])
     }
 
-    /// The same without the known noise.
+    /// That nugget alone.
     pub fn nugget_of(&self, rows: &MarkedSites, row: usize) -> f64 {
         match self.kinds() {
             1 => self.nugget(),

@@ -9,7 +9,8 @@ pub const MAX_STATIONS: usize = 2_000;
 /// One named number of a model.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Parameter {
-    /// What requests, flags and results call it: lower case, with underscores between words.
+    /// What requests, flags and results call it: lower case, with underscores between words. A model [names](crate::Model::names)
+    /// those of its scale itself.
     pub name: &'static str,
     /// One sentence for users.
     pub description: &'static str,
@@ -47,6 +48,8 @@ pub enum Role {
     TimeRange,
     /// The variance of random effects, or of another term that may be zero, in the squared units of the values.
     Effect,
+    /// The slope of the logarithm of the [scale](crate::Scale) along this term.
+    Scale(usize),
     /// What is added to the values before they are [transformed](crate::Transformation). The covariance does not depend on it.
     Shift,
 }
@@ -56,9 +59,13 @@ impl Role {
     pub fn search(self) -> Option<Search> {
         match self {
             Self::Shape(search) | Self::Ratio(search) | Self::Angle(search) => Some(search),
-            Self::Variance | Self::Range | Self::Nugget | Self::TimeRange | Self::Effect | Self::Shift => {
-                None
-            }
+            Self::Variance
+            | Self::Range
+            | Self::Nugget
+            | Self::TimeRange
+            | Self::Effect
+            | Self::Scale(_)
+            | Self::Shift => None,
         }
     }
 }

@@ -28,7 +28,7 @@ pub static KINDS: LazyLock<Kinds> = LazyLock::new(|| {
 });
 
 impl Attempt {
-    /// Whether the attempt runs on the stored form of a dataset of `n` rows. It does not for a model in time, for the whole
+    /// Whether the attempt runs on the stored form of a dataset of `n` rows. It does not for a model in time or with a local term, for the whole
     /// factor, the product by every entry or draws, which read all the sites on every node, or to leave out whole sites.
     /// Nor does it if the stations are few, as they are if each has a random effect.
     pub fn suits_stored_form(&self, n: usize) -> bool {
@@ -44,6 +44,7 @@ impl Attempt {
             && self.has_hierarchy()
             && request.product != Some(Product::EveryEntry)
             && !model.has_time()
+            && model.local_term().is_none()
             && (model.kinds() == 1 || request.marks.nugget_by.is_some())
             && model.effect_variance().is_some() == request.marks.effects.is_some()
             && !(turns_new_sites && model.fields().any(is_too_rough))
@@ -59,7 +60,11 @@ impl Attempt {
             covariates: request.mean.covariates.clone(),
             marks: request.marks.clone(),
             metric: request.model.metric().for_marks(&request.marks),
-            most_stations: if self.overrides.is_unmerged { 0.0 } else { Stations::MOST_SHARE },
+            most_stations: if self.overrides.is_unmerged || request.model.has_scale() {
+                0.0
+            } else {
+                Stations::MOST_SHARE
+            },
             levels: self.overrides.levels,
         }
     }

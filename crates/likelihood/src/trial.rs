@@ -16,6 +16,8 @@ const TRIAL_SITES: usize = 4_096;
 impl Attempt {
     /// Takes a few seconds. Nothing if its method has no regressions, or is likely to give way.
     pub fn difficulty(&self, problem: &Problem) -> Result<Option<Difficulty>, Refusal> {
+        let localized = problem.localized(&self.request)?;
+        let problem = localized.as_ref().map_or(problem, |it| &it.problem);
         let placed = self.placed(problem)?;
         let (rows, problem) = (problem, placed.as_deref().unwrap_or(problem));
         let (mut setup, job) = (self.setup(rows, problem)?, self.job(problem.dataset().len(), 1));

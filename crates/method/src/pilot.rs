@@ -441,11 +441,12 @@ fn whiten(
         false if let Some(stations) = stations => stations[site].logs,
         false => setup.jacobian(order.rows[site..=site].iter()).map_or(0.0, |sums| sums.logs.hi),
     };
-    let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site));
+    let scale = |site: usize| setup.covariance.scale().at(order.sites.scale_terms(), site, 1.0);
+    let mut whitened = Dense::from_fn(1, order.rows.len(), |_, site| value(site) / scale(site));
     let pivots = solve(setup, has_unlike_kernels, order, &mut whitened)?;
     let own = (order.rows.len() - 1) / CELL * CELL..order.rows.len();
     let mean = |term: &dyn Fn(usize) -> f64| own.clone().map(term).sum::<f64>() / own.len() as f64;
-    let log_variance = mean(&|site| 2.0 * (libm::log(pivots[site]) + logarithm(site)));
+    let log_variance = mean(&|site| 2.0 * (libm::log(pivots[site] * scale(site)) + logarithm(site)));
     Ok([log_variance, mean(&|site| whitened.get(0, site).powi(2))])
 }
 

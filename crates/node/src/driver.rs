@@ -217,19 +217,29 @@ impl Driver<'_> {
     /// A search's log-likelihoods are rescaled from other evaluations. Where that leaves too wide a bound, this evaluates the
     /// estimate itself, and likewise that under a test's hypothesis.
     async fn vouch_for(&mut self, mut estimate: Estimate) -> Result<Estimate, Halt> {
-        let Estimate { covariance, parameters, loglik, withholds_loglik, warnings, inference, .. } =
-            &mut estimate;
-        let transform = self.spec.transform;
+        let Estimate {
+            covariance,
+            parameters,
+            loglik,
+            withholds_loglik,
+            warnings,
+            inference,
+            scale_centre,
+            ..
+        } = &mut estimate;
+        let (transform, scale) = (self.spec.transform, self.spec.scale.clone());
         let model_of = |parameters: &Parameters| {
             let out_of_range =
                 |why| api::invalid(format!("the estimate is out of range ({why}); rescale the values"));
-            let model = parameters.model(covariance.as_deref(), transform)?;
+            let model =
+                api::with_scale(parameters.model(covariance.as_deref(), transform)?, &scale, scale_centre)?;
             model.validate().map(|()| model).map_err(out_of_range)
         };
         let model = model_of(parameters)?;
         if *withholds_loglik {
             let value = self.plainly(model, "the log-likelihood", warnings).await?;
-            inference.aic = value.as_ref().map(|it| inference.aic_at(it.loglik));
+            inference.aic =
+                value.as_ref().zip(inference.degrees_of_freedom).map(|(it, _)| inference.aic_at(it.loglik));
             inference.error_bound = value.as_ref().map(|it| it.error / it.loglik.abs());
             *withholds_loglik = value.is_none();
             *loglik = value.map_or(0.0, |it| it.loglik);

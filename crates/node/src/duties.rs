@@ -96,13 +96,19 @@ impl Duties {
         node.ledger.report_preparing(
             assigned.runs.iter().map(|run| run.run).filter(|run| !self.ready.contains_key(run)),
         );
-        let attend =
-            |run: &Run| or_refuse(node, run.run, attend(node.clone(), run.clone(), self.prepared.clone()));
+        // These futures are large, and each move of one would take that much of the stack.
+        let attend = |run: &Run| {
+            or_refuse(node, run.run, Box::pin(attend(node.clone(), run.clone(), self.prepared.clone())))
+        };
         self.runs.keep(assigned.runs.iter().map(|run| (run.run, attend(run))));
         let repair = |hash| (hash, node.datasets.clone().repair(hash, node.dataset_patience / 2));
         self.repairs.keep(assigned.fetches.iter().map(|wanted| repair(wanted.hash)));
-        self.drivers
-            .keep(assigned.drives.iter().map(|drive| (drive.fit, driver::run(node.clone(), drive.clone()))));
+        self.drivers.keep(
+            assigned
+                .drives
+                .iter()
+                .map(|drive| (drive.fit, Box::pin(driver::run(node.clone(), drive.clone())))),
+        );
     }
 }
 

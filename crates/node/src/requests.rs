@@ -120,6 +120,9 @@ fn summaries(request: &NewEvaluation, model: &Model, predicts: bool) -> Result<S
         _ if !is_left_out && model.kinds() > 1 && interval == Some(api::IntervalOf::Measurement) => {
             Some("with several nuggets a new measurement has no one interval; ask for that of the `field`")
         }
+        _ if request.screen.is_some() && model.has_scale() => Some(
+            "`screen` does not go with `scale`; screen under a model without one, or go by the outliers of this one",
+        ),
         _ if request.screen.is_some() && !request.leave_one_out => {
             Some("`screen` needs `leave_one_out`, and so no folds")
         }
@@ -188,6 +191,7 @@ fn check_new_sites(
                 .any(|labels| labels == name)
             || mean.covariates.contains(name)
             || marks.slopes.contains(name)
+            || marks.scale.contains(name)
             || regions.is_some_and(|it| it.columns().any(|column| column == name))
     };
     let mut columns = Columns(columns);

@@ -310,7 +310,15 @@ impl Ending {
             test: self.test(&mut warnings),
             notes,
         };
-        inference.aic = Some(inference.aic_at(loglik));
+        if model.local_term().is_some() {
+            inference.degrees_of_freedom = None;
+            inference.notes.push(
+                "the `local` term is worked out from the values, so the log-likelihood and the standard errors flatter this \
+                 model, and it has no AIC; compare it with others by validation in folds"
+                    .into(),
+            );
+        }
+        inference.aic = inference.degrees_of_freedom.map(|_| inference.aic_at(loglik));
         let (covariance, parameters) = (covariance_of(&model), (&self.space.reported(&model)).into());
         Estimate {
             covariance,
@@ -321,6 +329,7 @@ impl Ending {
             warnings,
             inference,
             axes: Vec::new(),
+            scale_centre: model.scale_centre().to_vec(),
         }
     }
 

@@ -272,7 +272,7 @@ impl Hypothesis {
                 }
                 // Zero and infinity are edges too, but the likelihood has no slope there, so no mixture is claimed.
                 Role::Range | Role::TimeRange => null.is_conservative |= is_on_bound,
-                Role::Variance | Role::Angle(_) | Role::Shift => {}
+                Role::Variance | Role::Angle(_) | Role::Scale(_) | Role::Shift => {}
             }
         }
         // On one edge, half of all estimates fall on it (Self and Liang, 1987). On several, the same mixture bounds
@@ -317,7 +317,8 @@ pub fn describing(model: &Model, index: usize) -> impl Iterator<Item = &'static 
         model.parameters().enumerate().filter(move |&(other, _)| other != index && is_of_field(other));
     others
         .filter(|(_, it)| {
-            !matches!(it.role, Role::Nugget | Role::Effect | Role::Shift) && it.name != "drift_range"
+            !matches!(it.role, Role::Nugget | Role::Effect | Role::Scale(_) | Role::Shift)
+                && it.name != "drift_range"
         })
         .map(|(_, it)| it.name)
 }

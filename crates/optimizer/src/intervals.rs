@@ -162,7 +162,7 @@ impl End {
     }
 
     /// That of its parameter.
-    pub fn name(&self) -> &'static str {
+    pub fn name(&self) -> &str {
         self.space.guess.names().nth(self.space.parameters()[self.axis]).expect("it is a parameter")
     }
 

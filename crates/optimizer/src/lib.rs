@@ -54,7 +54,7 @@ mod value;
 use std::collections::VecDeque;
 
 use api::{Code, Error, Inference, Information, Optimize, Parameters, invalid};
-use covariance::{Design, MAX_KNOTS, MAX_LEVELS, MeanError, Model, check_knots};
+use covariance::{Design, Local, MAX_KNOTS, MAX_LEVELS, MeanError, Model, check_knots};
 use geometry::MarkedSites;
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +116,9 @@ pub struct Estimate {
     /// The dataset's names for its coordinates. Earlier releases did not save them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub axes: Vec<String>,
+    /// That of the model's scale, if it has one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub scale_centre: Vec<f64>,
 }
 
 /// The columns of a dataset that a search reads.
@@ -235,7 +238,12 @@ impl Search {
             let message = format!("max_evaluations is {budget}; it must be from 2 to {MOST_EVALUATIONS}");
             return Err(invalid(message));
         }
-        let marked = marked(dataset, options)?;
+        let (model, mean) = (options.model()?, api::Mean::model(options.mean.as_ref()));
+        let localize = |term| Local::new(term, dataset, (&mean, &options.marks()), model.shift().is_some());
+        let localized = model.local_term().map(localize).transpose().map_err(invalid)?;
+        let marked = marked(localized.as_ref().map_or(dataset, |it| &it.1), options)?;
+        let (options, most_of_scale) = components::scale::decided(options, dataset, marked.sites())?;
+        let options = &options;
         let unbounded = scales::unbounded(&marked, dataset.values(), options);
         let (options, lacks_effects) =
             &components::effects::decided(&Optimize { kinds: marked.kinds(), ..options.clone() }, &marked)?;
@@ -258,7 +266,8 @@ impl Search {
         {
             scales = scales.with_finest_variance(&marked, &design, levels > 0);
         }
-        let scales = Scales { levels_a_row: levels as f64 / dataset.len() as f64, shifts, ..scales };
+        let scales =
+            Scales { levels_a_row: levels as f64 / dataset.len() as f64, most_of_scale, shifts, ..scales };
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);
@@ -473,5 +482,6 @@ fn marked(dataset: &geometry::Dataset, options: &Optimize) -> Result<MarkedSites
 
 /// Why the likelihood has no maximum, if repeated rows show that.
 pub fn unbounded(dataset: &geometry::Dataset, options: &Optimize) -> Option<String> {
-    scales::unbounded(&marked(dataset, options).ok()?, dataset.values(), options)
+    let plain = Optimize { scale: Vec::new(), scale_centre: Vec::new(), ..options.clone() };
+    scales::unbounded(&marked(dataset, &plain).ok()?, dataset.values(), options)
 }

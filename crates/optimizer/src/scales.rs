@@ -50,6 +50,8 @@ pub struct Scales {
     pub levels_a_row: f64,
     /// One for each coefficient that varies over the map.
     pub slopes: Vec<Slope>,
+    /// For each term of a varying standard deviation, the greatest size of its parameter.
+    pub most_of_scale: Vec<f64>,
     /// Only for a model of logarithms.
     pub shifts: Option<Shifts>,
     pub if_independent: IfIndependent,
@@ -105,6 +107,7 @@ impl Scales {
             is_unbounded,
             levels_a_row: 0.0,
             slopes: Vec::new(),
+            most_of_scale: Vec::new(),
             shifts: None,
             if_independent: IfIndependent::of(design, dataset.sites().noise().map(|it| &**it)),
         }

@@ -105,6 +105,7 @@ struct LastStep {
 
 /// What a climb wants.
 #[derive(Clone, Debug)]
+#[expect(clippy::large_enum_variant, reason = "a climb has one")]
 pub enum Next {
     /// An evaluation of this model.
     Try(Model),

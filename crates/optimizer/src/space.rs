@@ -179,10 +179,10 @@ impl Space {
         if fixed.get("nugget").or(start.get("nugget")).is_none() {
             space.guess = guess.with("nugget", nugget);
         }
-        let all = guess.parameters().zip(guess.values()).enumerate();
+        let all = izip!(guess.parameters(), guess.names(), guess.values()).enumerate();
         let is_idle = |its: &Parameter| matches!(its.role, Role::Angle(_)) && fixed.get("ratio") == Some(1.0);
-        for (parameter, (its, &value)) in
-            all.filter(|(_, (its, _))| fixed.get(its.name).is_none() && !is_idle(its))
+        for (parameter, (its, _, &value)) in
+            all.filter(|(_, (its, name, _))| fixed.get(name).is_none() && !is_idle(its))
         {
             let as_shape = |it: Search| {
                 let share = if is_smoothness(&guess, parameter) { ROUGHER } else { 1.0 };
@@ -448,7 +448,7 @@ impl Space {
                     room.1 = radius
                 }
                 Role::Ratio(_) if self.polar.is_none() => room.0 = -radius,
-                Role::Ratio(_) | Role::Angle(_) => *room = (-radius, radius),
+                Role::Ratio(_) | Role::Angle(_) | Role::Scale(_) => *room = (-radius, radius),
                 Role::Shape(_) if is_smoothness(&self.guess, axis.parameter) => room.0 = -radius,
                 Role::Shape(_) | Role::Nugget => {}
             }

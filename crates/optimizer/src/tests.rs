@@ -136,6 +136,30 @@ fn the_approximation_has_one_gradient_with_its_information_and_without() {
 }
 
 #[test]
+fn the_approximation_has_the_gradient_by_a_scale_beside_effects_and_known_noise() {
+    let row = |nth: u32| {
+        let [x, y, noise] = [0.618, 0.414, 0.27].map(|step| (step * f64::from(nth)).fract());
+        format!("{x},{y},{},{noise},{}\n", (9.0 * x).sin() + (1.0 + y) * noise, nth % 3)
+    };
+    let csv = format!("x,y,value,noise,group\n{}", (0..1_003).map(row).collect::<String>());
+    let (dataset, scale) = (Dataset::from_csv(csv.as_bytes()).unwrap(), vec!["x".into(), "y".into()]);
+    let model = Model::matern(1.3, 0.15, 0.8, 0.2).with_effects().with_scale(&scale).unwrap();
+    let model = model.with("effect_variance", 0.4).with("scale_x", -0.6).with("scale_y", 1.1);
+    let [noise, effects] = ["noise", "group"].map(|name| Some(name.into()));
+    let marks = geometry::Marks { noise, effects, scale, ..Default::default() };
+    let marked = geometry::MarkedSites::read(&dataset, &marks, false).unwrap();
+    let design = Design::new(&dataset, &Mean::model(Some(&Mean::default()))).unwrap();
+    let blocks = Blocks::new(&marked, &model, &design).unwrap();
+    let likelihood = Vecchia::new(&blocks, 1000, true, Vec::from_iter(0..7), &Default::default());
+    let found = likelihood.evaluate(model).unwrap().gradient.of_loglik();
+    for ((name, at), derivative) in model.names().zip(model.values()).zip(found) {
+        let [down, up] =
+            [-1e-5, 1e-5].map(|step| likelihood.evaluate(model.with(name, at + step)).unwrap().loglik);
+        assert!(((up - down) / 2e-5 - derivative).abs() < 1e-3, "by {name}");
+    }
+}
+
+#[test]
 fn in_the_approximation_an_effect_for_each_row_is_a_nugget() {
     let plain = Model::matern(1.3, 0.15, 0.8, 0.5);
     let given = Parameters::from(&plain.with("nugget", 0.2));

@@ -129,7 +129,11 @@ impl Problem {
         if let Some(stored) = self.stored() {
             return Counted::of_stored(&stored.form);
         }
-        let rows = MarkedSites::read(self.dataset(), &Marks { noise: None, ..marks.clone() }, false)?;
+        let rows = MarkedSites::read(
+            self.dataset(),
+            &Marks { noise: None, scale: Vec::new(), ..marks.clone() },
+            false,
+        )?;
         let levels = model.effect_variance().map(|_| rows.levels()).unwrap_or_default();
         Counted::new((levels.count, levels.of_row.into()), rows.knots(MAX_KNOTS), Rows::Here(rows.into()))
     }

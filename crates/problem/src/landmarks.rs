@@ -221,6 +221,16 @@ impl Pools {
 
     /// A covariance or its derivative, between the combinations. Only a strip of that between the `sites` is held at a time.
     pub fn matrix(&self, covariance: &Covariance, sites: &Sites) -> Dense {
+        self.weighted_matrix(covariance, sites, |_| 1.0)
+    }
+
+    /// The same, once each site's row has been multiplied `by` a number.
+    pub fn weighted_matrix(
+        &self,
+        covariance: &Covariance,
+        sites: &Sites,
+        by: impl Fn(usize) -> f64,
+    ) -> Dense {
         let (all, count) = (0..sites.len(), self.combinations.len());
         let mut sums = vec![vec![0.0; count]; count];
         for first in all.clone().step_by(STRIP) {
@@ -228,6 +238,7 @@ impl Pools {
             let half = self.of_columns(&covariance.tile(sites, rows.clone(), all.clone()));
             for (sums, combination) in sums.iter_mut().zip(&self.combinations) {
                 for &(site, weight) in combination.iter().filter(|(site, _)| rows.contains(site)) {
+                    let weight = weight * by(site);
                     sums.iter_mut().zip(0..).for_each(|(sum, c)| *sum += weight * half.get(site - first, c));
                 }
             }

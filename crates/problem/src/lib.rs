@@ -8,6 +8,7 @@
 //! | [`stations`]    | merging the rows that were measured at one place                    |
 //! | `problem`       | a dataset and what is cached with it, such as its [`landmarks`]     |
 //! | [`transformed`] | its data for a model of logarithms                                  |
+//! | `scale`         | what a varying standard deviation takes from its rows               |
 //! | [`predictors`]  | the regressions' predictors, as a fit keeps them between its points |
 //! | [`setup`]       | one attempt's scaled matrix, data and probes, and its [`aims`]      |
 //! | `targets`       | the new sites of a prediction                                       |
@@ -19,6 +20,7 @@ pub mod predictors;
 mod problem;
 pub mod regions;
 pub mod request;
+mod scale;
 pub mod setup;
 pub mod stations;
 mod stored;
@@ -27,6 +29,7 @@ mod targets;
 pub mod transformed;
 
 pub use self::problem::{Cached, Curve, Ordered, Problem, Source};
+pub use self::scale::Localized;
 pub use self::stored::{InFile, Stored};
 pub use self::targets::Targets;
 
@@ -40,6 +43,8 @@ pub fn kinds(kinds: geometry::stored::Kinds) -> geometry::stored::Kinds {
         .survey::<stored::SomeValues>()
         .survey::<stored::AllValues>()
         .survey::<effects::AllKnots>()
+        .survey::<scale::AllTotals>()
+        .survey::<scale::ScaledNoise>()
         .survey::<landmarks::Candidates>()
         .survey::<setup::AllRounding>()
         .survey::<stations::Merging>()

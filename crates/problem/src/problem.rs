@@ -240,12 +240,13 @@ impl Problem {
         self.stations.as_ref()
     }
 
-    /// The [placed](Self::placed) problem of the rows' stations. Nothing if few rows repeat, or if the model gives two
+    /// The [placed](Self::placed) problem of the rows' stations. Nothing if few rows repeat, if they have a scale, or if the model gives two
     /// rows of a station no noise.
     pub fn merged(&self, model: &Model, marks: &Marks) -> Result<Option<Arc<Self>>, DataError> {
         let (has_time, nuggets) = (model.has_time(), model.kinds());
         let find = || {
             if self.is_stored()
+                || model.has_scale()
                 || !Stations::are_few(self.dataset().sites().estimate_distinct(), self.dataset().len())
             {
                 return Ok(None);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use covariance::{Extension, Mean, Model, Role};
+use covariance::{Extension, Local, Mean, Model, Role};
 use geometry::{Columns, Dataset, Marks, TIME};
 use serde::{Deserialize, Serialize};
 
@@ -162,6 +162,7 @@ impl Request {
             Role::Effect => self.model.kind_of(index).is_some() && !self.model.is_of_panels(),
             Role::Nugget => self.has_unequal_noise(),
             Role::Variance => self.model.has(Extension::Nested) || is_faint,
+            Role::Scale(_) => self.marks.noise.is_some(),
             Role::Shift => false,
             _ => true,
         })
@@ -181,6 +182,7 @@ impl Request {
             beside,
             self.mean.covariates.clone(),
             self.marks.slopes.clone(),
+            self.marks.scale.iter().filter(|term| !Local::is_named(term)).cloned().collect(),
             self.regions.iter().flat_map(Regions::columns).cloned().collect(),
         ]
         .concat()

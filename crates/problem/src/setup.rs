@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use check::{DataRounding, DerivativeSums, Effects, Grams, Probes, Term, Within};
 use covariance::{
     Covariance, Design, Jacobian, Model, NoiseLevels, NoiseSample, Precise, Role, Sampler, Sampling,
+    ScaleTotals,
 };
 use geometry::stored::{Form, Life, Survey, require};
 use geometry::{Paged, Sites};
@@ -14,13 +15,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::StandardNormal;
 use serde::{Deserialize, Serialize};
-use tile::{Cast, Dense, Intact, PANEL};
+use tile::{Cast, Dense, Intact, Original, PANEL, Sealed, Twofold};
 
 use crate::aims::{Aims, Guess, rank};
 use crate::landmarks::Landmarks;
 use crate::predictors::Source;
 use crate::problem::{Ordered, Problem};
 use crate::request::Request;
+use crate::scale::ScaledNoise;
 use crate::stations::Merged;
 use crate::stored::{KnownNoise, Vectors};
 
@@ -53,6 +55,8 @@ pub struct Setup {
     pub merged: Option<Merged>,
     /// What the rows' deviations from those stations' means add to the log-likelihood.
     pub within: Option<Arc<Within>>,
+    /// If the model has a scale, by which the design has then been divided.
+    totals: Option<Arc<Sealed<ScaleTotals>>>,
     /// If the problem is stored.
     pub form: Option<Form>,
     centred: OnceLock<Arc<Covariance>>,
@@ -91,15 +95,19 @@ impl Intact for Setup {
             && self.by_parameter.is_intact()
             && self.known_noise.as_ref().is_none_or(Intact::is_intact)
             && self.design.is_intact()
+            && self.totals.as_ref().is_none_or(|it| it.is_intact())
             && self.merged.is_intact()
             && self.landmarks.is_intact()
     }
 }
 
 impl Setup {
-    /// With the `nth` set of probes for this model.
+    /// With the `nth` set of probes for this model. Any scale must have been [centred](Problem::centred).
     pub fn new(model: Model, design: Arc<Design>, problem: &Problem, nth: u32) -> Self {
         let sites = problem.dataset().sites();
+        let totals = model.has_scale().then(|| problem.scale_totals());
+        let design =
+            if model.has_scale() { design.scaled(model.scale(), sites.scale_terms()).into() } else { design };
         let merged = problem.stations().map(|stations| stations.merge(&design, &model));
         let covariance = |merged: &Option<Merged>, factor: f64| match merged {
             Some(merged) => Covariance::scaled(&model, factor).of_stations(merged.noise()),
@@ -134,6 +142,7 @@ impl Setup {
                 variances: model.block_variances().map(|variance| variance * scale * scale),
             },
             design,
+            totals,
             gradient,
             by_parameter,
             generated,
@@ -159,6 +168,7 @@ impl Setup {
         Self {
             covariance: self.covariance.clone(),
             design: self.design.clone(),
+            totals: self.totals.clone(),
             merged: self.merged.clone(),
             within: self.within.clone(),
             form: self.form.clone(),
@@ -269,7 +279,31 @@ impl Setup {
             let stations = Vec::from_iter((first..first + sites.min(x.cols())).map(|site| order.rows[site]));
             merged.measure_drift(&stations, x, &mut sums);
         }
+        for &index in &self.gradient {
+            let Role::Scale(term) = self.model.role(index) else { continue };
+            let centred = |c: usize| self.covariance.scale().centred(term, &order.sites, first + c);
+            let centred = Vec::from_iter((0..sites.min(y.cols())).map(centred));
+            let entry = |r: usize, c: usize| match centred.get(c) {
+                Some(by) if r < self.data_vectors() => by * self.value(order, r, first + c),
+                Some(by) => by * y.get(r, c),
+                None => 0.0,
+            };
+            let weighted = Original::from(Dense::from_fn(y.rows(), y.cols(), entry));
+            sums.add_form(Term::Scale(term), 1.0, x, weighted.whole());
+        }
         sums
+    }
+
+    /// What the model's scale adds to the log-determinant, and a bound on the error of that.
+    pub fn log_scales(&self) -> Option<(Twofold, f64)> {
+        Some(self.totals.as_ref()?.logdet(self.covariance.scale()))
+    }
+
+    /// The same of its derivative by the parameter of one term.
+    pub fn slope_of_log_scales(&self, term: usize) -> (f64, f64) {
+        let totals = self.totals.as_ref().expect("the model has a scale");
+        let (slope, error) = totals.slope_of_logdet(self.covariance.scale(), term);
+        (slope.hi, error)
     }
 
     /// The sites of the landmarks that have these places in an order.
@@ -455,8 +489,9 @@ fn noise_levels(model: &Model, problem: &Problem, merged: Option<&Merged>) -> No
     let sample = match (merged, problem.stored()) {
         (Some(merged), _) => return merged.noise_levels(sill),
         _ if !sites.has_own_noise() => return NoiseLevels { least: nuggets[0], usual: nuggets[0] },
+        (_, Some(stored)) if model.has_scale() => stored.form.survey(ScaledNoise(model.scale())),
         (_, Some(stored)) => stored.form.survey(KnownNoise),
-        (_, None) => NoiseSample::of_known(sites, 0..sites.len()),
+        (_, None) => NoiseSample::of_known(sites, 0..sites.len(), &model.scale()),
     };
     sample.levels(sill, |known, kind| nuggets[kind] + known)
 }

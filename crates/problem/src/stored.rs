@@ -203,7 +203,7 @@ impl Survey for KnownNoise {
     const LIFE: Life = Life::Form;
 
     fn of_piece(&self, form: &Form, sites: Range<usize>) -> NoiseSample {
-        NoiseSample::of_known(&form.unpadded_sites(), sites)
+        NoiseSample::of_known(&form.unpadded_sites(), sites, &Default::default())
     }
 
     fn total(&self, _: &Form, parts: Vec<NoiseSample>) -> NoiseSample {

@@ -25,6 +25,8 @@ pub struct Targets {
     trend: Sealed<Vec<Vec<f64>>>,
     /// The [level](Dataset::levels_of) of each, if the model has random effects.
     levels: Sealed<Vec<u32>>,
+    /// The [scale](covariance::Scale) of each, if the model has one. The trend has been divided by it.
+    pub scales: Sealed<Vec<f64>>,
     /// Before they were placed, if the model has slopes.
     loaded: Option<MarkedSites>,
 }
@@ -45,6 +47,7 @@ impl Intact for Targets {
             && self.trend.is_intact()
             && self.levels.is_intact()
             && self.loaded.is_intact()
+            && self.scales.is_intact()
     }
 }
 
@@ -67,7 +70,7 @@ impl Targets {
         Ok(Self { near_misses, ..Self::of_marked(dataset, design, (&marked, columns), request)? })
     }
 
-    /// The same for sites that are `marked` already, so that the `columns` only give their covariates.
+    /// The same for sites that are `marked` already, so that the `columns` only give their covariates and the terms of their scale.
     pub fn of_marked(
         dataset: &Dataset,
         design: &Design,
@@ -89,9 +92,16 @@ impl Targets {
             return Err(DataError::TooLongToDraw);
         }
         let levels = if design.blocks().0[0] > 0 { dataset.levels_of(marked) } else { Vec::new() };
-        let (trend, levels) = (design.extend(columns)?.into(), levels.into());
         let loaded = (model.slopes() > 0).then(|| marked.clone());
-        Ok(Self { sites, panel, near_misses: NearMisses::default(), trend, levels, loaded })
+        let terms = model.scale_terms().map(|term| columns.column(term)).collect::<Result<Vec<_>, _>>()?;
+        let (scale, mut trend) = (model.scale(), design.extend(columns)?);
+        let of_site = |site: usize| scale.power(terms.iter().map(|term| term[site]), 1.0);
+        let scales = Vec::from_iter((0..terms.first().map_or(0, |it| it.len())).map(of_site));
+        for vector in &mut trend {
+            vector.iter_mut().zip(&scales).for_each(|(entry, scale)| *entry /= scale);
+        }
+        let (trend, levels, scales) = (trend.into(), levels.into(), scales.into());
+        Ok(Self { sites, panel, near_misses: NearMisses::default(), trend, levels, scales, loaded })
     }
 
     /// What the data's vectors would be at a new site whose value is zero.

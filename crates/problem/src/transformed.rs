@@ -64,7 +64,7 @@ pub enum Given<'a> {
 impl<'a> Given<'a> {
     /// What the samples have of the data behind this design.
     pub fn of(design: &'a Design) -> Self {
-        design.logs().map_or(Self::Residuals(design), |logs| Self::Untransformed(logs.given()))
+        design.logs().map_or(Self::Residuals(design.unscaled()), |logs| Self::Untransformed(logs.given()))
     }
 
     /// The numbers of some rows in turn.

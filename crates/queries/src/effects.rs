@@ -47,6 +47,11 @@ impl Derivative {
         }
     }
 
+    /// `Z'X`, a level after another.
+    pub fn of_levels(&self) -> &[Vec<f64>] {
+        &self.totals
+    }
+
     /// `tr(U U' D)`.
     pub fn trace(&self) -> f64 {
         self.unit * self.totals.iter().zip(self.first..).map(|(totals, level)| totals[level]).sum::<f64>()

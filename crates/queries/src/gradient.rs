@@ -6,17 +6,19 @@
 //! at most `|F| |B|`, and Fisher's information is `|B|^2 / 2`. So the error is small in standard errors, for every
 //! combination of the parameters at once.
 
+use std::borrow::Cow;
+
 use check::{Checked, DerivativeSums, Direction, Sums, Term, form};
-use covariance::{Role, SmallFactor};
+use covariance::{BLOCKS, Role, SmallFactor};
 use problem::Ordered;
 use problem::setup::Setup;
 use serde::{Deserialize, Serialize};
 
 use super::deviations::Deviations;
-use super::effects;
 use super::information::Probed;
 use super::shift::{self, ShiftSums};
 use super::weights::padded;
+use super::{effects, scale};
 
 /// The root mean square of a vector's products with the probes is below its length by more than this factor with a
 /// chance under 1e-7.
@@ -130,6 +132,7 @@ impl Gradient {
                 vec![(Term::Covariance, 1.0), (Term::By(nugget), -model.nugget() / model.variance())]
             }
             Role::Variance => vec![(Term::Covariance, 1.0), (Term::Identity, -model.nugget())],
+            Role::Scale(_) => Vec::new(),
             Role::Shift => vec![(Term::Covariance, 1.0)],
             _ => vec![(Term::Identity, model.variance())],
         };
@@ -197,13 +200,35 @@ impl Gradient {
                 (checked.rounding_of_sums() * size + terms(index).iter().map(of_trace).sum::<f64>()) / 2.0
             }
         };
-        let sum_errors = Vec::from_iter(parameters.iter().zip(sizes).map(sum_error));
+        let mut sum_errors = Vec::from_iter(parameters.iter().zip(sizes).map(sum_error));
 
         let subtracted = within.as_ref().filter(|_| !basis.is_empty()).map(Deviations::whole_information);
-        let probed = Probed::new(setup, order, all, &forms, within, &of_effects);
-        let (mut information, scatter) = probed.information(basis);
-        let by_shift =
-            ShiftSums::of(setup, checked, &forms, (order.rows.len(), removed.len() - setup.effects.levels));
+        let probed = Probed::new(setup, order, all, (&forms, false), within, &of_effects);
+        // So far a scale's derivatives have only their part on the diagonal. The rest has a bound of its own.
+        let mut whole_forms = Cow::from(&forms);
+        let blocks = (0..BLOCKS).filter(|&block| model.has_scale() && setup.effects.blocks.0[block] > 0);
+        let blocks = Vec::from_iter(blocks.map(|block| (block, effects::Derivative::new(setup, all, block))));
+        for (place, &index) in parameters.iter().enumerate() {
+            let Some(derivative) = scale::Derivative::new(setup, sums, index) else { continue };
+            derivative.add_form(&mut whole_forms.to_mut()[place], &blocks);
+            let [logdet, quadratic, error] =
+                derivative.parts(checked, &removed[setup.effects.levels..], PROBE_MARGIN);
+            of_logdet[place] += logdet;
+            of_quadratic[place] += quadratic;
+            sum_errors[place] += error;
+        }
+        let (mut information, scatter) = match &whole_forms {
+            Cow::Owned(forms) => {
+                Probed::new(setup, order, all, (forms, true), None, &of_effects).information(basis)
+            }
+            Cow::Borrowed(_) => probed.information(basis),
+        };
+        let by_shift = ShiftSums::of(
+            setup,
+            checked,
+            &whole_forms,
+            (order.rows.len(), removed.len() - setup.effects.levels),
+        );
         if let Some(sums) = &by_shift {
             shift::add_deviations(setup, removed, &mut information);
             sums.complete(&mut of_logdet, &mut of_quadratic, &mut information);
@@ -211,6 +236,7 @@ impl Gradient {
         let (covariance, sites) = (&setup.covariance, &order.sites);
         let of_covariance = covariance.entry_error(sites) - covariance.placement_error(sites);
         let entry_errors = parameters.iter().map(|&index| match roles[index] {
+            Role::Scale(_) => 0.0,
             _ if setup.is_generated(index) => {
                 (setup.derivative(index).derivative_error(sites) / of_covariance).max(1.0)
             }
@@ -222,6 +248,7 @@ impl Gradient {
             effects: &basis[..setup.effects.levels],
             mean: &removed[setup.effects.levels..],
             places: of_effects.iter().map(|it| it.0).collect(),
+            is_partial: matches!(whole_forms, Cow::Owned(_)),
         };
         let shift_error = by_shift.map(|sums| sums.error(setup, checked));
         let error_bound = error_bound(
@@ -273,6 +300,8 @@ struct Removed<'a> {
     mean: &'a [Direction],
     /// Those of the effects' variances among the gradient's parameters.
     places: Vec<usize>,
+    /// Whether the probed forms lack a part of the derivatives by a scale.
+    is_partial: bool,
 }
 
 /// Adds up the errors along combinations of the parameters that are each one standard error long. `entry_errors` has
@@ -282,13 +311,14 @@ fn error_bound(
     checked: &Checked,
     sums: &DerivativeSums,
     probed: &Probed,
-    Removed { effects, mean: removed, places }: Removed,
+    Removed { effects, mean: removed, places, is_partial }: Removed,
     information: &[Vec<f64>],
     ([entry_errors, sum_errors], shift_error): ([&[f64]; 2], Option<f64>),
 ) -> Option<f64> {
     let count = information.len();
     let factor = SmallFactor::new(count, count, |r, c| information[r][c])?;
-    let unrestricted = if removed.is_empty() { information.to_vec() } else { probed.information(effects).0 };
+    let unrestricted =
+        if removed.is_empty() && !is_partial { information.to_vec() } else { probed.information(effects).0 };
     // The effects take their span out of the error of `U U'`, but not out of that of an inverse by tiles (Lemma 30).
     let without_effects = (!effects.is_empty()).then(|| probed.information(&[]).0.concat());
     let (mut excess, mut squares, mut unprojected) = (0.0, 0.0, 0.0);

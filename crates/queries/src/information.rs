@@ -8,7 +8,7 @@
 //! If there are fewer sites than probes, combinations of the probes make up a whole basis, and nothing is left to chance.
 
 use check::{Checked, DerivativeSums, Direction, Sums, Term};
-use covariance::SmallFactor;
+use covariance::{Role, SmallFactor};
 use itertools::Itertools;
 use problem::Ordered;
 use problem::landmarks::Pools;
@@ -64,16 +64,17 @@ struct Whitened {
 }
 
 impl<'a> Probed<'a> {
+    /// The `forms` of a scale's derivatives either `are_whole`, or have only their part on the diagonal.
     pub fn new(
         setup: &Setup,
         order: &Ordered,
         Sums { derivatives: sums, moments, .. }: &'a Sums,
-        forms: &'a [Vec<f64>],
+        (forms, are_whole): (&'a [Vec<f64>], bool),
         within: Option<Deviations<'a>>,
         by_effects: &'a [(usize, effects::Derivative)],
     ) -> Self {
         let prior = prior_rows(setup, sums.vectors());
-        let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors());
+        let landmarks = Whitened::new(setup, order, &sums.landmarks, sums.vectors(), are_whole);
         let landmarks = landmarks.map(|it| it.with_effects(setup, &prior));
         let mut gram = sums.form(Term::Covariance);
         moments.take_defect_from(&mut gram);
@@ -201,7 +202,13 @@ fn scatter(
 
 impl Whitened {
     /// Nothing if their matrix cannot be factored.
-    fn new(setup: &Setup, order: &Ordered, rows: &[(u32, Vec<f64>)], vectors: usize) -> Option<Self> {
+    fn new(
+        setup: &Setup,
+        order: &Ordered,
+        rows: &[(u32, Vec<f64>)],
+        vectors: usize,
+        are_whole: bool,
+    ) -> Option<Self> {
         let sites = setup.landmarks_at(order, rows.iter().map(|row| row.0))?;
         let first = if setup.effects.levels > FEW_LEVELS { 1 + setup.effects.levels } else { 1 };
         let terms =
@@ -216,7 +223,27 @@ impl Whitened {
             tile
         };
         let whitened = |&index: &usize| {
-            let half = solved(pools.matrix(setup.derivative(index), &sites));
+            let mut matrix = pools.matrix(setup.derivative(index), &sites);
+            if let (Role::Scale(term), true) = (setup.model.role(index), are_whole) {
+                let by = |site: usize| setup.covariance.scale().centred(term, &sites, site);
+                let mut part = pools.weighted_matrix(&setup.covariance, &sites, by);
+                if setup.effects.levels > 0 {
+                    let variances =
+                        setup.effects.blocks.each().map(|block| setup.effects.variances[block]).collect_vec();
+                    let [left, right] = [true, false].map(|is_weighted| {
+                        let entry = |level: usize, c: usize| {
+                            rows[c].1[1 + level] * if is_weighted { by(c) } else { variances[level] }
+                        };
+                        let pooled =
+                            pools.of_columns(&Dense::from_fn(setup.effects.levels, rows.len(), entry));
+                        Original::from(Dense::from_fn(count, pooled.rows(), |r, c| pooled.get(c, r)))
+                    });
+                    part.add_product_transposed(1.0, left.whole(), right.whole());
+                }
+                matrix =
+                    Dense::from_fn(count, count, |r, c| matrix.get(r, c) + part.get(r, c) + part.get(c, r));
+            }
+            let half = solved(matrix);
             Original::from(solved(Dense::from_fn(count, count, |r, c| half.get(c, r))))
         };
         let vectors = Dense::from_fn(vectors, rows.len(), |vector, c| rows[c].1[vector]);

@@ -14,6 +14,7 @@ pub mod map;
 pub mod means;
 mod prediction;
 mod regions;
+mod scale;
 mod screening;
 mod shift;
 mod summaries;

@@ -1,7 +1,7 @@
 //! A prediction in the value's own units, with the intervals and the chances that were asked for.
 
 use covariance::{Marginal, Model};
-use problem::summaries::{Column, Summaries};
+use problem::summaries::{Column, SCALE, Summaries};
 
 use super::Prediction;
 
@@ -16,7 +16,11 @@ impl Prediction {
                 shift,
             })
         };
-        let column = |(name, of): Column| (name.into(), marginals().map(of).collect());
+        let scales = self.further.iter().find(|it| it.0 == SCALE).map_or(&[][..], |it| &it.1);
+        let scales = || scales.iter().copied().chain(std::iter::repeat(1.0));
+        let column = |(name, of): Column| {
+            (name.into(), marginals().zip(scales()).map(|(it, by)| of(it, by)).collect())
+        };
         let columns = Vec::from_iter(summaries.columns(model).into_iter().map(column));
         self.further.splice(..0, columns);
         if shift.is_none() {

@@ -19,7 +19,7 @@ model <- list(
   reformulate(c(if (o$intercept) "1" else "0", quoted(c(o$covariates, o$factors))), as.name(o$value)), data,
   coords = if (o$states_axes || length(o$coordinates) == 3) one_sided(o$coordinates), geographic = if (o$states_axes) o$geographic,
   time = one_sided(o$time), noise = one_sided(o[["noise"]], if (o$noise_is_sd) "^2" else ""), replicate = one_sided(o$replicate),
-  nugget_by = one_sided(o$nugget_by), slopes = one_sided(o$slopes), knots = o$knots,
+  nugget_by = one_sided(o$nugget_by), slopes = one_sided(o$slopes), knots = o$knots, scale = one_sided(o$scale),
   effects = o$effects, covariance = o$covariance, transform = o$transform, reml = o$reml, method = o$method, precision = o$precision, product = o$product
 )
 

@@ -35,7 +35,7 @@ class Python:
         return answer | {"warnings": [str(it.message) for it in caught if "missing values" not in str(it.message)]}
 
     def model(self, data, o):
-        same = "time", "noise", "replicate", "nugget_by", "slopes", "knots", "effects", "covariance", "transform", "intercept", "reml", "drop_missing", "method", "precision", "product"
+        same = "time", "noise", "replicate", "nugget_by", "slopes", "knots", "scale", "effects", "covariance", "transform", "intercept", "reml", "drop_missing", "method", "precision", "product"
         axes = {name: o[name] for name in ("coordinates", "geographic") if o["states_axes"]}
         options = {name: o[name] for name in same} | axes | {"covariates": o["covariates"] + o["factors"]}
         model = self.cholla.Model(users_table(data, o), o["value"], **options, cluster=self.connection)

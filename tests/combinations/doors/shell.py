@@ -21,6 +21,7 @@ def model_flags(o):
         "nugget-by": o["nugget_by"],
         "slopes": ",".join(o["slopes"]),
         "knots": o["knots"],
+        "scale": ",".join(o["scale"]),
         "covariates": ",".join(o["covariates"]),
         "factors": ",".join(o["factors"]),
         **{name: o[name] for name in ("replicate", "effects", "covariance", "transform")},

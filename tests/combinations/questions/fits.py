@@ -46,6 +46,7 @@ class RatioTest(Question):
         hypotheses += [{"effect_variance": 0.0}] * 2 * ("effect_variance" in truth)
         hypotheses += [{"slope_variance": 0.0}] * 4 * ("slope_variance" in truth)
         hypotheses += [{"nugget2": truth["nugget2"]}] * 4 if "nugget2" in truth else []
+        hypotheses += [{"scale_upland": truth["scale_upland"]}] * 4 if "scale_upland" in truth else []
         self.hypothesis = pick(rng, *hypotheses)
         self.free = {"variance", *self.hypothesis, *(name for name in ("range", "nugget") if rng.random() < 0.5)}
         self.free |= {"angle"} if "ratio" in self.free and rng.random() < 0.7 else set()
@@ -113,7 +114,7 @@ class RatioTest(Question):
         for name, value in held.items():
             gap = (parameters[name] - value + 90) % 180 - 90 if name == "angle" else parameters[name] - value
             # A field's variance must be positive, so a tiny one stands for zero.
-            allowed = {"angle": 1e-10, "variance2": 1e-12 * value or 1e-6 * self.problem.data["value"].var()}.get(name, 1e-12 * value)
+            allowed = {"angle": 1e-10, "variance2": 1e-12 * value or 1e-6 * self.problem.data["value"].var()}.get(name, 1e-12 * abs(value))
             yield from beyond(f"{name} was not held", abs(gap), allowed)
 
     def check(self, answer):

@@ -6,6 +6,7 @@ import numpy as np
 from scipy import stats
 
 from ..problem import pick
+from .. import dense
 from .question import Question, beyond
 
 # What docs/maps.md promises at each site, unless the answer warns: of the variance, and of the standard error for a mean.
@@ -58,7 +59,9 @@ class Map(Question):
         may_be_listed = not self.options["draws"] and len(mean) <= LISTED_SITES
         yield from check_sites(answer, self.expected, self.solution.parameters["variance"], may_be_listed)
         if "upper" in answer:
-            half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + self.problem.parameters["nugget"] * ("kind" not in self.problem.data))
+            squares = dense.scales(self.new, self.problem.parameters, self.problem.data) ** 2
+            nugget = self.problem.parameters["nugget"] * squares * ("kind" not in self.problem.data)
+            half = stats.norm.isf((1 - self.options["level"]) / 2) * np.sqrt(variance + nugget)
             yield from beyond("an interval is off", abs(answer["upper"] - mean - half), 1e-8 * half + 1e-14 * abs(mean))
         # Where the variance is zero, a rounding of the mean decides the chance.
         is_clear = variance > LEAST_VARIANCE * self.solution.parameters["variance"]

@@ -18,6 +18,7 @@ from .marks import SENT, Marks
 from .reader import as_text
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, as_coordinates
 from .sources import DEGREES, Source
+from .spread import RESPONSE, Spread
 from .table import complete_rows, numeric
 from .terms import Columns, Formula
 
@@ -40,15 +41,32 @@ class Data:
     Attributes:
         frame: The columns of the value, the mean and the marks, as numbers or labels.
         covariates: The names of the mean's terms but the intercept.
+        spread: The model's scale, if it has one.
     """
 
+    spread: Spread | None = None
+
     def __init__(
-        self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks
+        self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks, spread: Spread | None = None
     ) -> None:
         self.marks = marks
         self.frame, self.sites, self.axes, self.terms = frame, numeric(sites), axes, terms
         self.values = terms.learn(frame)
         self.covariates = list(terms.design(frame).columns)
+        if spread:
+            if shared := set(spread.terms.predictors) & set(terms.response):
+                raise InvalidInput(f"{shared.pop()!r} is what the model explains, so it cannot be in `scale`; use `local(KM)`")
+            spread.learn(frame, self._columns(self.sites, frame, of_new_sites=False), RESERVED)
+            self.spread = spread
+
+    @property
+    def predictors(self) -> list[str]:
+        """The columns that the mean and the scale are made of."""
+        return list(dict.fromkeys(self.terms.predictors + (self.spread.terms.predictors if self.spread else [])))
+
+    def _uses_of_new_sites(self, marks: Marks) -> dict[str, set[Use]]:
+        of_scale = self.spread.uses() if self.spread else []
+        return _by_column([*self.terms.uses(of_new_sites=True), *of_scale, *marks.uses(of_new_sites=True)])
 
     @property
     def sent_covariates(self) -> list[str]:
@@ -63,7 +81,8 @@ class Data:
 
     def table(self) -> pd.DataFrame:
         """The cluster's columns."""
-        return self._columns(self.sites, self.frame, of_new_sites=False).assign(value=self.values.to_numpy())
+        columns = self._columns(self.sites, self.frame, of_new_sites=False)
+        return pd.concat([columns, pd.Series(self.values.to_numpy(), name="value")], axis=1)
 
     def csv(self) -> Parts:
         return as_csv(self.table())
@@ -73,7 +92,7 @@ class Data:
         try:
             return self._new_sites(source, {})
         except InvalidInput:
-            uses = _by_column([*self.terms.uses(of_new_sites=True), *self.marks.uses(of_new_sites=True)])
+            uses = self._uses_of_new_sites(self.marks)
             codes = [name for name, use in uses.items() if use == {Use.OPERAND} and operands.are_codes(self.frame[name])]
             if codes:
                 with suppress(InvalidInput):
@@ -92,31 +111,32 @@ class Data:
         # New sites may lack the labels of the effects, or have ones that the data lacks.
         needed = replace(self.marks, effects=None)
         marks = self.marks if self.marks.effects in source.frame.columns else needed
-        known, uses = (_by_column([*self.terms.uses(of_new_sites=True), *it.uses(of_new_sites=True)]) for it in (needed, marks))
+        known, uses = map(self._uses_of_new_sites, (needed, marks))
         # A trend in the coordinates is a trend in the model's own coordinates.
         own = {name for name in sites.columns if name in uses and self._is_coordinate(name)}
         # Any other `x` or `y` of the data may be in any system, so the new geometry cannot stand in for it.
         table = replace(source, frame=source.frame.drop(columns=list(source.added & set(EUCLIDEAN))))
         given = {name: use for name, use in uses.items() if name not in own}
-        read, frame = dict(zip(given, cells.of_new_sites(table, data, given, self.axes.names), strict=True)), sites[[]].copy()
+        read, arrays = dict(zip(given, cells.of_new_sites(table, data, given, self.axes.names), strict=True)), {}
         for name in uses:
             column = sites[name] if name in own else read[name]
             if name in own and name == sites.columns[0] and self.axes.geographic:
                 # New sites may have longitudes from -180 or from 0, whatever the data's are.
                 column = longitudes.nearest(column, (self.sites[name].min() + self.sites[name].max()) / 2)
-            frame[name] = column.array
+            arrays[name] = column.array
+        frame = pd.DataFrame(arrays, sites.index)
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = self.marks.zoned_alike(frame[complete], self.frame).copy()
         for name, use in uses.items():
             rows[name] = cells.matched(rows[name], data[name], use, source.reader, is_open=name not in known).array
         for name, width in widths.items():
             rows[name] = operands.spelt(rows[name], width)
-        if isinstance(self.terms, Formula):
-            self.terms.check_is_by_row()
+        for terms in (it for it in (self.terms, self.spread and self.spread.terms) if isinstance(it, Formula)):
+            terms.check_is_by_row()
             # Where the data had numbers, truth values would be computed with in half precision.
             truths = [name for name in rows.select_dtypes(bool) if self.frame[name].dtype.kind in "iuf"]
             rows = rows.astype({name: self.frame[name].dtype for name in truths})
-            self.terms.check_arithmetic(rows)
+            terms.check_arithmetic(rows)
         columns = self._columns(numeric(sites[complete]), rows, of_new_sites=True)
         return NewSites(sites, frame.filter([*needed.columns(of_new_sites=True).values()]), columns, complete)
 
@@ -128,7 +148,8 @@ class Data:
         given = self.marks if self.marks.effects in frame.columns else replace(self.marks, effects=None)
         marks = given.sent(frame, self.frame, of_new_sites=of_new_sites)
         numbers = pd.concat([it.reset_index(drop=True) for it in (sites, marks, self.terms.design(frame))], axis=1)
-        return numbers.set_axis([*self.axes.sent, *marks.columns, *self.sent_covariates], axis=1)
+        numbers = numbers.set_axis([*self.axes.sent, *marks.columns, *self.sent_covariates], axis=1)
+        return self.spread.added_to(numbers, frame) if self.spread else numbers
 
 
 def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:
@@ -156,11 +177,11 @@ def _with_sites(source: Source, uses: dict[str, set[Use]], axes: Axes, typed: Se
 
 
 def prepare(
-    source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, pair: Sequence[str], **axes: Any
+    source: Source, terms: Columns | Formula, marks: Marks, drop_missing: bool, pair: Sequence[str], spread: Spread | None, **axes: Any
 ) -> tuple[Data, NDArray[np.intp], int]:
     """The data, the row that each value is from, and how many were dropped. `pair` names any two pollutants.
     `axes` are the names, `geographic` and `crs` that the user gave."""
-    uses = _by_column([*terms.uses(), *marks.uses()])
+    uses = _by_column([*terms.uses(), *(spread.uses() if spread else []), *marks.uses()])
     # The value is a measurement, however it is written.
     typed = {name for name, use in uses.items() if Use.OPERAND in use and [name] != terms.response}
     if isinstance(terms, Formula):
@@ -187,9 +208,11 @@ def prepare(
     else:
         complete = complete_rows([frame, sites], fate)
         frame, sites, rows = frame[complete], sites[complete], np.flatnonzero(complete)
-    data = Data(frame, sites, found, terms, marks)
+    data = Data(frame, sites, found, terms, marks, spread)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
+    dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]
     if isinstance(terms, Formula):
-        dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]
         terms.check_arithmetic(data.frame, lambda: cells.as_written(source, dated, rows))
+    if spread and isinstance(spread.terms, Formula):
+        spread.terms.check_arithmetic(data.frame.assign(**{RESPONSE: 0.0}), lambda: cells.as_written(source, dated, rows))
     return data, rows, total - int(np.count_nonzero(np.bincount(rows)))

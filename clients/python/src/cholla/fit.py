@@ -56,7 +56,7 @@ class Fit:
         self.loglik: float = json.get("loglik", float("nan"))
         self.surplus: float = json.get("surplus", 0.0)
         self.aic: float = json.get("aic", float("nan"))
-        self.degrees_of_freedom: int = json["degrees_of_freedom"]
+        self.degrees_of_freedom: int | None = json.get("degrees_of_freedom")
         self.converged: bool = json["converged"]
         self.evaluations: int = json["evaluations"]
         self.warnings: list[str] = json.get("warnings", [])

@@ -16,7 +16,7 @@ from .series import Series
 LISTED_SITES = 4096
 LISTED_NUMBERS = 27 * 4096
 # The columns that a prediction may have between its variance and its draws, in order.
-FURTHER = ("lower", "upper", "log_mean", "log_variance")
+FURTHER = ("lower", "upper", "log_mean", "log_variance", "scale")
 
 
 @dataclass(frozen=True)
@@ -67,7 +67,7 @@ def _krige(
         request = request | {"predict": sites.to_dict("list")}
     else:
         # A dataset must have values, though those of new sites are never read.
-        csv = as_csv(sites.assign(value=0))
+        csv = as_csv(pd.concat([sites.drop(columns="value", errors="ignore"), pd.Series(0, sites.index, name="value")], axis=1))
         request = request | {"predict_at": placement.cluster.upload(csv, loan, missing="none")}
     (evaluation,) = Series(placement.cluster, placement.dataset, loan).run([request | {"map_only": True}], 1, progress)
     if "error" in evaluation:

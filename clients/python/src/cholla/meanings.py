@@ -20,10 +20,11 @@ _of_estimates: dict[tuple[str, float], list[Meaning] | None] = {}
 
 @dataclass(frozen=True)
 class Transferred:
-    """What goes with a fit's parameters: the `centre` of its anisotropy, and `warnings` for what is made from them."""
+    """What goes with a fit's parameters: the centres of its anisotropy and of its scale, and `warnings` for what is made from them."""
 
     centre: list[float] | None = None
     warnings: tuple[str, ...] = ()
+    scale_centre: list[float] | None = None
 
 
 def of_data(data: Data) -> Meaning:
@@ -38,6 +39,8 @@ def of_data(data: Data) -> Meaning:
     meaning |= {role: str(name) for role, name in marks.columns().items() if role != "pollutant"}
     if marks.time is not None:
         meaning["dated"] = data.frame[marks.time].dtype.kind == "M"
+    if spread := data.spread:
+        meaning |= {"scale": spread.names, "scale_centre": spread.centre} | ({"scale_basis": spread.basis} if spread.basis else {})
     if marks.pollutant:
         return meaning | {"response": levels}
     meaning |= {"response": [expression], "expressions": {expression: columns}} if expression else {"response": columns}
@@ -70,8 +73,8 @@ def transfer(
                 groups.append((records, names := []))
             names.append(name)
     answers = [_of_any(records, names, to, ask) for records, names in groups]
-    centre = next((it["centre"] for it in answers if "centre" in it), None)
-    return Transferred(centre, tuple(dict.fromkeys(warning for it in answers for warning in it.get("warnings", []))))
+    centre, scale_centre = (next((it[name] for it in answers if name in it), None) for name in ("centre", "scale_centre"))
+    return Transferred(centre, tuple(dict.fromkeys(warning for it in answers for warning in it.get("warnings", []))), scale_centre)
 
 
 def _of_any(records: list[Meaning], names: list[str], to: Meaning, ask: Callable[[Any], Any]) -> Any:

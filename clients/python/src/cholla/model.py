@@ -31,6 +31,7 @@ from .records import Estimates, Evaluation, Information, Interval, Method, Preci
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, are_east_and_north, cells_at, hint_north_first, is_geographic
 from .sources import Source, Table
+from .spread import Spread, columns_sought
 from .table import by_row, floats, naming_rows
 from .terms import names_in
 from .validation import Validation, deal, hold_out
@@ -62,6 +63,7 @@ class Spec:
     reading: dict[str, Any] | None = None
     slopes: Sequence[str] = ()
     knots: float | None = None
+    scale: str | list[str] | None = None
 
 
 class Model:
@@ -98,6 +100,11 @@ class Model:
         slopes: Up to four of the mean's coefficients, by name, that vary smoothly over the map. Their variances are
             `slope_variance`, `slope_variance2` and so on. They are added to `covariates`, but a formula must have them.
         knots: The step between their knots, in the units of the range. There may be 1,000 knots in all.
+        scale: What the logarithm of the standard deviation is linear in: a list of columns, or the right side of a formula, such
+            as "cr(lat, df=5, constraints='center')". Each term has a parameter `scale_TERM`. One may be "local(KM)", the
+            roughness of the values within about that distance.
+        scale_centre: The terms' values where the variances are the parameters' own; by default their means, and 0 for `local`,
+            which comes last.
         time: The column that a covariance in time reads, by default `time`, or those of the date and of the time
             of day. Dates are counted in days.
         centre: For "anisotropic" on the sphere, the longitude and latitude at which east and north are taken; by
@@ -119,8 +126,8 @@ class Model:
     _pair_rows: NDArray[np.intp] | None = None
     # Whether the rows' index is the user's own.
     _is_indexed = False
-    # Whether the user has given the centre.
-    _is_centred = False
+    # Whether the user has given the centre, and that of the scale.
+    _is_centred = _is_scale_centred = False
 
     def __init__(
         self,
@@ -143,6 +150,8 @@ class Model:
         nugget_by: str | None = None,
         slopes: Sequence[str] = (),
         knots: float | None = None,
+        scale: str | Sequence[str] | None = None,
+        scale_centre: Sequence[float] | None = None,
         time: str | Sequence[str] | None = None,
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
@@ -162,7 +171,7 @@ class Model:
         if slopes and not (isinstance(value, str) and "~" in value):
             covariates = listed = listed + [name for name in slopes if name not in listed]
         axes = coordinates.values() if isinstance(coordinates, Mapping) else () if coordinates is None else coordinates
-        expected = [*listed, *axes, *str(time or "time").split(","), replicate, noise, effects, nugget_by]
+        expected = [*listed, *axes, *str(time or "time").split(","), replicate, noise, effects, nugget_by, *columns_sought(scale)]
         options, pollutant, pair = options_of(missing, reading), None, value if isinstance(value, list) else []
         if isinstance(value, list):
             if nugget_by is not None:
@@ -183,22 +192,27 @@ class Model:
             raise errors.InvalidInput(f"only a covariance of {IN_TIME} reads times; add one, or drop `time`")
         marks = Marks((time or "time") if has_time else None, replicate, noise, source.is_file)
         marks = replace(marks, effects=None if effects in RESERVED else effects, nugget_by=nugget_by, pollutant=pollutant)
+        scale = scale if isinstance(scale, str) else columns_sought(scale) or None
+        if scale_centre is not None and not scale:
+            raise errors.InvalidInput("`scale_centre` needs a `scale`")
+        spread = Spread(scale, source.frame, scale_centre) if scale else None
         with naming_rows(source.is_counted):
-            prepared, kept, dropped = prepare(source, terms, marks, drop_missing, pair, names=coordinates, geographic=geographic, crs=crs)
+            prepared, kept, dropped = prepare(source, terms, marks, drop_missing, pair, spread, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)
         self._table = replace(source, frame=source.frame.copy(deep=False)), kept
         self._pair_rows = kept if marks.pollutant else None
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
-        further = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame)), "slopes": len(slopes)}
+        further: dict[str, Any] = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame)), "slopes": len(slopes)}
+        further |= {"scale": "\n".join(spread.names)} if spread else {}
         besides = f"?{query}" if (query := urlencode({name: it for name, it in further.items() if it})) else ""
         described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
         value, listed = terms.response[0] if value is None else value, [] if pair else listed
         centre = None if centre is None else [float(degrees) for degrees in centre]
         spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform, options)
         check_slopes(slopes, knots, prepared.covariates)
-        spec = replace(spec, slopes=slopes, knots=None if knots is None else float(knots))
-        self._is_centred = centre is not None
+        spec = replace(spec, scale=scale, slopes=slopes, knots=None if knots is None else float(knots))
+        self._is_centred, self._is_scale_centred = centre is not None, scale_centre is not None
         self._set_up(prepared, spec, cluster)
         self._resolve_centre()
 
@@ -275,6 +289,12 @@ class Model:
         self._resolve_centre()
         return None if self._spec.centre is None else tuple(self._spec.centre)
 
+    @property
+    def scale_centre(self) -> dict[str, float]:
+        """Each term of the `scale`, with its value where that is 1."""
+        spread = self._data.spread
+        return dict(zip(spread.names, spread.centre, strict=True)) if spread else {}
+
     def _resolve_centre(self) -> None:
         """Asks the cluster, once: when the model is made, or first used if an earlier version saved it."""
         if self._spec.centre is None and self.geographic and "anisotropic" in self.covariance.name:
@@ -285,7 +305,8 @@ class Model:
     def _marks(self) -> dict[str, Any]:
         """What every request says about the rows, so that a fit, its folds and its maps are of one model."""
         reserved = {"effects": self._spec.effects} if self._spec.effects in RESERVED else {}
-        fields = self._data.marks.fields | reserved | ({} if self.centre is None else {"centre": list(self.centre)})
+        fields: dict[str, Any] = self._data.marks.fields | reserved | ({} if self.centre is None else {"centre": list(self.centre)})
+        fields |= {"scale": spread.names, "scale_centre": spread.centre} if (spread := self._data.spread) else {}
         if self._spec.slopes:
             sent = dict(zip(self._data.covariates, self._data.sent_covariates, strict=True))
             fields |= {"slopes": [sent[name] for name in self._spec.slopes], "knots": self._spec.knots}
@@ -505,7 +526,8 @@ class Model:
 
     def _follow(self, fit: str, progress: bool | None) -> Fit:
         json = self.cluster.request("GET", f"/v1/fits/{fit}")
-        with progress_bar(progress, desc="fitting", unit=" evaluations") as bar:
+        # Evaluations end in bursts, after a long start, so a rate would mislead.
+        with progress_bar(progress, bar_format="fitting: {n} evaluations [{elapsed}{postfix}]") as bar:
             while json["state"] == "running":
                 json = self.cluster.request("GET", f"/v1/fits/{fit}?wait=2&ended={json['ended']}")
                 if "waiting_for" in json:
@@ -524,7 +546,7 @@ class Model:
         # A fit from an earlier version has no centre of its own.
         is_centred_alike = "centre" not in json or tuple(json["centre"]) == self.centre
         expected = "done", self.covariance.name, self._mean.get("mean")
-        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "slopes", "knots", "transform"))
+        is_alike = all(json.get(field) == self._marks.get(field) for field in ("effects", "nugget_by", "slopes", "knots", "scale", "scale_centre", "transform"))
         if found != expected or not is_centred_alike or not is_alike or not self._is_data(json["dataset"]):
             raise errors.InvalidInput(f"fit {fit} was not submitted for this model")
         self._learn_of_effects()
@@ -577,7 +599,7 @@ class Model:
         request, cautions = self._request_for_map(parameters, precision)
         if interval is not None:
             request |= {"interval": interval, "level": level}
-        source.print_ranges(self._data.terms.predictors)
+        source.print_ranges(self._data.predictors)
         if draws:
             request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
         kriged = self._with_data(lambda it: krige(it, request, columns, progress))
@@ -614,7 +636,7 @@ class Model:
     def _source(self, sites: Table | ArrayLike, covariates: ArrayLike | None, reading: dict[str, Any]) -> Source:
         reader = Reader(self.cluster, (self._spec.reading or {}) | reading)
         if not sources.is_table(sites):
-            return Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.terms.predictors), reader=reader)
+            return Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.predictors), reader=reader)
         if covariates is not None:
             raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")
         return self._data.axes.with_system(sources.read(sites, reader, [*self._data.axes.names, *self._data.frame]))
@@ -760,28 +782,28 @@ class Model:
     def _parameters(self, point: Point) -> Parameters:
         return self._transfer(point)[0]
 
-    def _transfer(self, point: Point, *, may_move_centre: bool = False) -> tuple[Parameters, meanings.Transferred]:
+    def _transfer(self, point: Point, *, movable: Sequence[str] = ()) -> tuple[Parameters, meanings.Transferred]:
         """The point as one of this model. It is refused if it is from a fit in which it meant something else."""
         named = point._asdict() if isinstance(point, Parameters) else point
         named = self._by_label(named) if isinstance(named, Mapping) else named
         parameters = self.covariance.parameters(named)
         nuggets = {name: it for name, it in named.items() if isinstance(it, Nugget)} if isinstance(named, Mapping) else {}
         values = parameters._asdict() | nuggets
-        transferred = self._check(values, point._meanings if isinstance(point, Parameters) else {}, may_move_centre)
+        transferred = self._check(values, point._meanings if isinstance(point, Parameters) else {}, movable)
         parameters._meanings = dict.fromkeys(parameters._fields, self._meaning)
         return parameters, transferred
 
     def _some_parameters(self, given: Mapping[str, float] | None) -> dict[str, float]:
         values = {name: it if isinstance(it, Nugget) else float(it) for name, it in self._by_label(given).items()}
-        self._check(values, {}, False)
+        self._check(values, {}, ())
         return {name: float(value) for name, value in values.items()}
 
-    def _check(self, values: Mapping[str, float], carried: Mapping[str, meanings.Meaning], may_move_centre: bool) -> meanings.Transferred:
+    def _check(self, values: Mapping[str, float], carried: Mapping[str, meanings.Meaning], movable: Sequence[str]) -> meanings.Transferred:
         # These nuggets have followed their labels already.
         carried = dict(carried) | {name: it.meaning for name, it in values.items() if isinstance(it, Nugget) and it.meaning}
 
         def ask(question: Any) -> Any:
-            unchecked = ["centre"] * may_move_centre + ["levels"] * any(isinstance(values[it], Nugget) for it in question["parameters"])
+            unchecked = [*movable] + ["levels"] * any(isinstance(values[it], Nugget) for it in question["parameters"])
             to = {field: it for field, it in question["to"].items() if field not in unchecked}
             return self.cluster.request("POST", "/v1/transfers", question | {"to": to})
 
@@ -819,9 +841,11 @@ class Model:
         return {**point, "precision": precision, "method": self.method, "product": self.product, **self._mean}
 
     def _request_for_map(self, parameters: Point, precision: Precision) -> tuple[dict[str, Any], tuple[str, ...]]:
-        """A map is made at the centre of the fit that its parameters are from. Also returns that fit's warnings."""
-        own, transferred = self._transfer(parameters, may_move_centre=not self._is_centred)
-        return self._request(own, precision) | ({"centre": transferred.centre} if transferred.centre else {}), transferred.warnings
+        """A map is made at the centres of the fit that its parameters are from. Also returns that fit's warnings."""
+        movable = ["centre"] * (not self._is_centred) + ["scale_centre"] * (not self._is_scale_centred)
+        own, transferred = self._transfer(parameters, movable=movable)
+        centres = {"centre": transferred.centre, "scale_centre": transferred.scale_centre}
+        return self._request(own, precision) | {name: it for name, it in centres.items() if it}, transferred.warnings
 
 
 def _own_names(array: Any, usual: list[str], pattern: str) -> list[str]:

@@ -29,6 +29,7 @@ class Prediction:
     Any `draws` have a row for each site, and each column is one joint draw of the field.
     The `marks` are the sites' times and replicates, as they were given, if the model has any.
     `lower` and `upper` are the ends of the `interval`, if one was asked for.
+    If the model has a `scale`, that is what multiplies each site's standard deviations. A measurement there has the nugget times its square.
     `warnings` say what to know before trusting it, such as that its fit has not converged.
 
     Under `transform="log"` all these are in the value's own units. `log_mean` and `log_variance` are then those of
@@ -53,6 +54,7 @@ class Prediction:
     upper: NDArray[np.float64] | None = field(default=None, repr=False)
     log_mean: NDArray[np.float64] | None = field(default=None, repr=False)
     log_variance: NDArray[np.float64] | None = field(default=None, repr=False)
+    scale: NDArray[np.float64] | None = field(default=None, repr=False)
     _shift: float = field(default=0.0, repr=False)
     _transformed_response: str | None = field(default=None, repr=False)
     _is_east_first: bool | None = field(default=None, repr=False)

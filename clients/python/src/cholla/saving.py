@@ -18,6 +18,7 @@ from .marks import Marks
 from .model import Model, Spec
 from .sites import Axes
 from .sources import Source
+from .spread import Spread
 
 FORMAT = 1
 
@@ -28,6 +29,10 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
     # Earlier versions can read a file without these.
     if fit.model.transform is None:
         del described["model"]["transform"]
+    if data.spread is None:
+        del described["model"]["scale"]
+    else:
+        described["scale_centre"] = data.spread.centre
     for key in "metres", "is_east_first":
         if described["axes"][key] is None:
             del described["axes"][key]
@@ -105,7 +110,8 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
     for name, levels in described.get("numbered_factors", []):
         frame[name] = pd.Categorical(frame[name], levels)
     terms = choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept)
-    data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})))
+    spread = Spread(spec.scale, frame, described["scale_centre"]) if spec.scale else None
+    data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})), spread)
     if data.sent_covariates != (fitted := described["fit"].get("mean", {}).get("covariates", [])):
         raise InvalidInput(
             f"the fit in {path} has the covariates {fitted}, but its data gives {data.sent_covariates}; fit it again"

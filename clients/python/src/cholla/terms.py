@@ -22,6 +22,7 @@ from .errors import InvalidInput
 from .table import numeric
 
 UNKNOWN_LEVEL = "a factor has a value that is not among its levels in the data"
+ABOVE_A_LIMIT = "for the chance of being above a limit, model the value itself and use a prediction's `exceedance`"
 # A string, or a column's name in backticks.
 QUOTED = r"""("[^"]*"|'[^']*')|`([^`]*)`"""
 WORDS_OF_EXPRESSIONS = {"and", "or", "not", "in", "is", "if", "else", "for", "lambda", "True", "False", "None"}
@@ -121,6 +122,12 @@ class Formula:
         texts = [it.expr for term in self._left for it in term.factors if it.eval_method.value == "python"]
         return next((text for text in texts if not scales.is_linear(_parsed(text))), None)
 
+    @property
+    def state(self) -> str:
+        """What its terms have learnt from the data, such as a spline's knots. It is empty if that is nothing."""
+        with np.printoptions(floatmode="unique"):
+            return repr(state) if (state := self._spec.transform_state) else ""
+
     def check_what_is_taken_out(self) -> None:
         """Refuses a name that may be misspelt. A saved fit is not asked, since it keeps only the columns that it uses."""
         for name in self._strangers:
@@ -161,7 +168,7 @@ class Formula:
         self._spec = _matrix(self._right, _widened(frame, self._right, names_levels=True), self._classes).model_spec
         values = _matrix(self._left, _widened(frame, self._left), self._classes)
         if values.shape[1] != 1 or values.model_spec.factor_contrasts:
-            raise InvalidInput("the formula needs one numeric response")
+            raise InvalidInput(f"the formula needs one numeric response; {ABOVE_A_LIMIT}")
         return numeric(pd.DataFrame(values)).iloc[:, 0]
 
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:

@@ -120,7 +120,7 @@ class Validation:
 
     @property
     def _is_scored(self) -> NDArray[np.bool_]:
-        return np.asarray(self.rows["z"].notna() & ~self.rows.get("set_aside", np.False_), bool)
+        return np.asarray(self.rows["z"].notna() & ~np.asarray(self.rows.get("set_aside", False), bool), bool)
 
     @property
     def _scored(self) -> pd.DataFrame:
@@ -173,14 +173,15 @@ def hold_out(
         except TooLarge as error:
             warn(f"whole sites could not be left out: {error}", PredictionWarning)
     else:
-        rows, cluster = np.empty((len(table), 2)), placement.cluster
+        rows, scales, cluster = np.empty((len(table), 2)), np.ones(len(table)), placement.cluster
         # A fold may hold all the rows of a replicate.
         request = request | ({"new_replicates": True} if "replicate" in request else {})
         for fold in range(folds.max() + 1):
             narrowed, unknown = _narrowed(request, table, folds == fold)
             with cluster.loan() as loan, renumbering(np.flatnonzero(folds != fold)):
                 rest = Placement(cluster, cluster.upload(as_csv(table[folds != fold]), loan, missing="none"))
-                rows[folds == fold] = krige(rest, narrowed, table[folds == fold], progress).gaussian()
+                kriged = krige(rest, narrowed, table[folds == fold], progress)
+            rows[folds == fold], scales[folds == fold] = kriged.gaussian(), kriged.further.get("scale", 1)
             rows[unknown, 1] = np.inf
         if (unscored := np.isinf(rows[:, 1]).sum()) == len(rows):
             raise InvalidInput("no row can be predicted from the other folds; use other folds, or fewer covariates")
@@ -189,7 +190,7 @@ def hold_out(
         known = table[request["noise"]].to_numpy() if "noise" in request else 0
         nuggets = np.array([value for name, value in sorted(request["parameters"].items()) if name.startswith("nugget")])
         kinds = table[request["nugget_by"]].to_numpy(int) if "nugget_by" in request else 1
-        rows[:, 1] += nuggets[kinds - 1] + known
+        rows[:, 1] += nuggets[kinds - 1] * scales**2 + known
     found = columns(rows)
     if "screen" in request:
         found["flagged"] = kriged.further["flagged"].astype(int)

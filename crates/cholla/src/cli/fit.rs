@@ -107,7 +107,8 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
     let model = options.covariance.model()?;
     let data = Data::read(&options.data, &options.columns, &terms, &model)?;
     options.covariance.covariance = data.covariance(options.covariance.covariance.take());
-    let model = options.covariance.model()?.with_kinds(data.marked.kinds()).map_err(invalid)?;
+    let model = options.covariance.model()?.with_kinds(data.marked.kinds());
+    let model = model.and_then(|model| model.with_scale(&data.marks.scale)).map_err(invalid)?;
     let model = api::with_slopes(model, &data.marks.slopes, data.columns.knots)?;
     let fixed = settings(&options.fix)?;
     let meaning = data.meaning(&model);
@@ -118,7 +119,7 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
         return Err(invalid(format!("{mismatch}; keep that in --value, or drop --start")).into());
     }
     // The new fit has its own centre, and the old angle is as good a start there as any.
-    let uncentred = Meaning { centre: None, ..meaning.clone() };
+    let uncentred = Meaning { centre: None, scale_centre: Vec::new(), ..meaning.clone() };
     let means_the_same = |name| saved.as_ref().is_some_and(|it| it.1.transfer([name], &uncentred).is_ok());
     let applies = |&(name, value): &(&str, f64)| match name {
         _ if fixed.get(name).is_some() => false,
@@ -156,6 +157,8 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
         kinds: data.marked.kinds(),
         slopes: data.marks.slopes.clone(),
         knots: data.columns.knots,
+        scale: data.marks.scale.clone(),
+        scale_centre: data.columns.scale_centre.clone(),
         centre: data.marks.centre,
         name: options.data.file_name().map(|name| name.to_string_lossy().into()),
         data: Some(api::Opaque::of(&Reading {
@@ -288,6 +291,11 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
         let centre = fit.centre.map(<[f64; 2]>::from).map_or(String::new(), |[lon, lat]| {
             format!("\n\nThe angle is from east at the centre: longitude {lon}, latitude {lat}.")
         });
+        let terms = fit.scale.iter().zip(&fit.scale_centre).map(|(term, at)| format!("{term} is {}", output::figure(*at)));
+        let spread = match Vec::from_iter(terms).join(", ") {
+            none if none.is_empty() => none,
+            all => format!("\n\nThe variances hold where {}.", crate::terminal::printable(&all)),
+        };
         let scale = fit.transform.map_or("", |api::Transform::Log| {
             "\n\nThe coefficients and the variances are those of log(value + shift). The log-likelihood is that of the values."
         });
@@ -295,7 +303,7 @@ pub fn conclude(concluded: &Concluded, output: Output) -> Result<(), Failure> {
         let owners = reading.iter().flat_map(|it| [it.columns.remark_on_nuggets(), it.columns.remark_on_slopes()]).flatten();
         let owners = String::from_iter(owners.map(|it| format!("\n\n{}", crate::terminal::printable(&it))));
         format!(
-            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{owners}{}",
+            "{verdict} {}:\n\n{estimates}{scale}{unit}{centre}{spread}{owners}{}",
             count(fit.evaluations, "evaluation"),
             remarks(&fit.inference)
         )

@@ -82,7 +82,12 @@ impl GivenOptions {
                 ));
             }
             check_shift(&data, model.shift())?;
-            return Ok(Given { mean: self.mean.mean(&data), model, data, warnings: Vec::new() });
+            return Ok(Given {
+                mean: self.mean.mean(&data),
+                model: data.with_scale(model)?,
+                data,
+                warnings: Vec::new(),
+            });
         };
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
@@ -94,7 +99,16 @@ impl GivenOptions {
         let columns = self.columns.or(columns).centred_as(&meaning);
         let data = Data::read(&self.data, &columns, &terms, &model)
             .map_err(|error| if is_foreign { with_advice_on_terms(error, &terms) } else { error })?;
-        let warnings = meaning.transfer(model.names(), &data.meaning(&model))?.warnings;
+        let own = Meaning {
+            scale: data.marks.scale.clone(),
+            scale_centre: self.columns.scale_centre.clone(),
+            ..data.meaning(&model)
+        };
+        let warnings = meaning.transfer(model.names(), &own)?.warnings;
+        // The shell's terms may be in another order than those of another client.
+        let order = own.scale.iter().filter_map(|term| meaning.scale.iter().position(|it| it == term));
+        let centre = Vec::from_iter(order.filter_map(|term| meaning.scale_centre.get(term).copied()));
+        let model = api::with_scale(model, &own.scale, &centre)?;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(
@@ -134,6 +148,7 @@ impl SavedFit {
             return Err(unfinished(""));
         };
         let model = parameters.model(fit.covariance.as_deref(), fit.transform)?;
+        let model = api::with_scale(model, &fit.scale, &fit.scale_centre)?;
         // A node of an earlier release shows no record, so that is completed here as a node would complete it.
         let declared =
             fit.meaning.clone().or_else(|| Meaning::declared_in(fit.data.as_ref()?)).unwrap_or_default();
@@ -177,7 +192,7 @@ fn with_advice_on_terms(error: Error, terms: &Terms) -> Error {
 }
 
 /// Every client sends a covariate such as `lon` as `(lon)`, so that the cluster does not take it for a coordinate.
-fn without_brackets(covariate: &str) -> &str {
+pub fn without_brackets(covariate: &str) -> &str {
     covariate.strip_prefix('(').and_then(|it| it.strip_suffix(')')).unwrap_or(covariate)
 }
 

@@ -80,6 +80,8 @@ impl ParameterOptions {
             api::Effects::added_to(None, model, given.get(covariance::EFFECT_VARIANCE.name).is_some())?;
         let model = model.with_kinds(Model::nuggets_among(given.iter().map(|it| it.0))).map_err(invalid)?;
         let model = model.with_slopes(Model::slopes_among(given.iter().map(|it| it.0))).map_err(invalid)?;
+        let model =
+            model.with_scale(&Model::scale_terms_among(given.iter().map(|it| it.0))).map_err(invalid)?;
         let shared = defaults.iter().filter(|(name, _)| model.index(name).is_ok());
         let model = model.with_some(shared.chain(given.iter())).map_err(invalid)?;
         model.validate().map(|()| model).map_err(invalid)
@@ -113,7 +115,7 @@ pub fn check_shift(data: &Data, shift: Option<f64>) -> Result<(), Error> {
 /// Reads pairs such as `range=0.1`.
 pub fn settings(pairs: &[String]) -> Result<Parameters, Error> {
     fn read(pair: &str) -> Option<(&str, f64)> {
-        let (name, value) = pair.split_once('=')?;
+        let (name, value) = pair.rsplit_once('=')?;
         Some((name.trim(), value.trim().parse().ok().filter(|value: &f64| value.is_finite())?))
     }
     pairs

@@ -165,6 +165,10 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
     let columns = options.columns.or(columns).centred_as(&meaning);
     let read = |path| Data::read(path, &columns, &terms, &model);
     let data = options.data.as_deref().map(read).transpose()?;
+    let model = match &data {
+        Some(data) => data.with_scale(model.with_scale(&data.marks.scale).map_err(invalid)?)?,
+        None => model,
+    };
     let marks = data.as_ref().map_or_else(|| columns.marks(), |data| data.marks.clone());
     let request = NewEvaluation {
         effects: data.as_ref().and_then(Data::effects),

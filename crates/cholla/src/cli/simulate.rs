@@ -71,6 +71,12 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
             .with_slopes(data.marks.slopes.len())
             .and_then(|it| it.with_all(Parameters::from(&model).iter()))
             .map_err(invalid)?;
+        let model = data.with_scale(model)?;
+        if model.local_term().is_some() {
+            return Err(invalid(
+                "a `local` term is worked out from values, so none can be simulated with it; drop it",
+            ));
+        }
         let mut draws = draws_like(&data.marked, model, options.draws.into(), seed).map_err(invalid)?;
         draws.iter_mut().flatten().for_each(|draw| *draw = model.to_value(*draw));
         drop(spinner);

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
 use super::{Covariance, Profile, ROUNDOFF};
+use crate::Scale;
 
 /// The usual noise is the median of about this many sites.
 const SAMPLE: usize = 1_024;
@@ -52,9 +53,9 @@ impl NoiseSample {
         Self { least, some }
     }
 
-    /// Of the known noise of some of these `sites`.
-    pub fn of_known(sites: &Sites, some: std::ops::Range<usize>) -> Self {
-        Self::of(sites.len(), some, |site| (sites.noise().map_or(0.0, |known| known[site]), sites.kind(site)))
+    /// Of the known noise of some of these `sites`, under a `scale`.
+    pub fn of_known(sites: &Sites, some: std::ops::Range<usize>, scale: &Scale) -> Self {
+        Self::of(sites.len(), some, |site| (scale.known_noise(sites, site), sites.kind(site)))
     }
 
     /// That of the sites of both.
@@ -89,6 +90,8 @@ pub(super) enum Diagonal {
     Stations(StationNoise),
     /// It is the derivative by the nugget of one kind among several.
     Kind(usize),
+    /// It is the derivative of the known noise, times this factor, by the parameter of this term of the scale.
+    Scale(f64, usize),
     /// It is the derivative of the stations' noise by the nugget of this kind.
     Slopes(StationNoise, usize),
 }
@@ -104,7 +107,8 @@ pub struct NoiseLevels {
 
 impl Covariance {
     /// The most by which [`Self::precise_noise`] differs from the exact noise, as a share of it. A row's precision is
-    /// rounded twice, a station's noise twice more, and the sum with the sill adds three roundoffs.
+    /// rounded twice, a station's noise twice more, and the sum with the sill adds three roundoffs. Rows with a scale are not
+    /// merged, and to divide by that takes five.
     pub const NOISE_ERROR: f64 = 8.0 * ROUNDOFF;
 
     /// The covariance of the means of stations, whose noise takes the place of the nugget.
@@ -122,9 +126,10 @@ impl Covariance {
     /// The variance of the measurement error at one site, with the nugget. Only a station's is rounded.
     pub fn noise(&self, sites: &Sites, index: usize) -> Twofold {
         match (&self.own, sites.noise(), sites.station(index)) {
-            (Diagonal::Known(factor), Some(known), _) => {
-                Twofold::sum_of(self.nuggets[sites.kind(index)], factor * known[index])
-            }
+            (Diagonal::Known(factor), Some(_), _) => Twofold::sum_of(
+                self.nuggets[sites.kind(index)],
+                factor * self.scale.known_noise(sites, index),
+            ),
             (Diagonal::Stations(noise), _, Some(station)) => {
                 (noise.factor * noise.at((sites, index), station)[0]).into()
             }
@@ -136,7 +141,7 @@ impl Covariance {
     pub fn own_noise(&self, sites: &Sites, index: usize) -> f64 {
         match (&self.own, sites.station(index)) {
             (Diagonal::Stations(noise), Some(station)) => noise.at((sites, index), station)[0],
-            _ => sites.noise().map_or(0.0, |known| known[index]),
+            _ => self.scale.known_noise(sites, index),
         }
     }
 
@@ -151,10 +156,18 @@ impl Covariance {
         }
     }
 
+    /// The entry of one site with itself, less any known noise.
+    pub fn without_known_noise(&self, sites: &Sites, index: usize) -> f64 {
+        self.sill + self.nuggets[sites.kind(index)]
+    }
+
     /// The generated entry of one site with itself.
     pub fn diagonal_at(&self, sites: &Sites, index: usize) -> f64 {
         match (&self.own, sites.station(index)) {
             (Diagonal::Kind(kind) | Diagonal::Slopes(_, kind), _) if *kind != sites.kind(index) => 0.0,
+            (&Diagonal::Scale(factor, term), _) => {
+                -2.0 * factor * self.scale.centred(term, sites, index) * self.scale.known_noise(sites, index)
+            }
             (Diagonal::Slopes(noise, _), Some(station)) => {
                 self.diagonal * noise.at((sites, index), station)[1]
             }

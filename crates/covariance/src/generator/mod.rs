@@ -21,7 +21,7 @@ use tile::{Dense, Intact, PANEL, Sealed, Twofold, checksum_of};
 
 use crate::family::Curve;
 use crate::octave::{OCTAVE_SHIFT, Octave, ROUNDOFF, SUM_ROUNDINGS};
-use crate::{BranchCut, Model, Nuggets, SERIES_TERMS};
+use crate::{BranchCut, Model, Nuggets, Role, SERIES_TERMS, Scale};
 
 /// One for each exponent of a double.
 const OCTAVES: usize = 1 << 11;
@@ -58,6 +58,8 @@ pub struct Covariance {
     own: Diagonal,
     /// The model's, kept at hand.
     nuggets: Nuggets,
+    /// Likewise.
+    scale: Scale,
     /// The model's, kept at hand. Zero once it has been [subtracted](Self::centred).
     sill: f64,
     is_derivative: bool,
@@ -151,6 +153,9 @@ impl Covariance {
         let own = match (&self.own, kind) {
             (Diagonal::Stations(noise), Some(kind)) => Diagonal::Slopes(noise.clone(), kind),
             (_, Some(kind)) if model.kinds() > 1 => Diagonal::Kind(kind),
+            (&Diagonal::Known(factor), _) if let Role::Scale(term) = model.role(index) => {
+                Diagonal::Scale(factor, term)
+            }
             _ => Diagonal::Constant,
         };
         Self { directed, own, is_derivative: true, ..Self::of(model, vec![profile]) }.sealed()
@@ -166,6 +171,11 @@ impl Covariance {
         self.is_derivative
             && self.directed.is_none()
             && self.profiles.iter().all(|profile| profile.factor == 0.0)
+    }
+
+    /// That of its model. The entries are those of values that have been divided by it.
+    pub fn scale(&self) -> &Scale {
+        &self.scale
     }
 
     /// The model that it was prepared for.
@@ -304,6 +314,7 @@ impl Covariance {
             diagonal: profiles.iter().map(|profile| profile.diagonal).sum(),
             own: Diagonal::Constant,
             nuggets: model.nugget_values(),
+            scale: model.scale(),
             sill: model.sill(),
             is_derivative: false,
             far_away: profiles.iter().map(Profile::far_away).sum(),
@@ -319,13 +330,14 @@ impl Covariance {
     }
 
     fn checksum(&self) -> u64 {
-        let Self { model, profiles, diagonal, own, nuggets, sill, far_away, .. } = self;
+        let Self { model, profiles, diagonal, own, nuggets, scale, sill, far_away, .. } = self;
         checksum_of(&(
             model,
             profiles,
             diagonal,
             own,
             nuggets,
+            scale,
             sill,
             far_away,
             self.directed.as_ref().map(|it| (it.weights, it.rest)),

@@ -48,7 +48,12 @@ impl Profile {
             Role::Range => (Curve::Slope, -2.0 * model.variance() / model.range(), 0.0),
             Role::Shape(_) => (Curve::ByShape(shapes_before), model.variance(), 0.0),
             Role::Nugget => (Curve::Correlation, 0.0, 1.0),
-            Role::Ratio(_) | Role::Angle(_) | Role::TimeRange | Role::Effect | Role::Shift => {
+            Role::Ratio(_)
+            | Role::Angle(_)
+            | Role::TimeRange
+            | Role::Effect
+            | Role::Scale(_)
+            | Role::Shift => {
                 unreachable!("a field has no extension")
             }
         };

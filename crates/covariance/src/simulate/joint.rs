@@ -68,11 +68,11 @@ pub(super) fn add_effects(draws: &mut [Vec<f64>], rows: &geometry::MarkedSites, 
     }
 }
 
-/// `count` draws of a valid model's field plus noise, at sites that were placed for it.
+/// `count` draws of a valid model's field plus noise, at sites that were placed for it. They are yet to be multiplied by any scale.
 pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Result<Vec<Vec<f64>>, TooSmooth> {
     let (mut streams, mut field) = (Stream::for_draws(count, seed), vec![0.0; sites.len() * count]);
     let (sill, least_variance) = (model.sill(), model.nugget_range()[0] / sites.len() as f64);
-    let nuggets = model.nugget_values();
+    let (nuggets, scale) = (model.nugget_values(), model.scale());
     fields(
         &[sites],
         (&model.scaled(sill.recip()), [least_variance / sill, JITTER]),
@@ -81,7 +81,7 @@ pub fn draws_at(sites: &Sites, model: Model, count: usize, seed: u64) -> Result<
         &mut field,
     )?;
     let mut measure = |site: usize, draw: usize| {
-        let noise = nuggets[sites.kind(site)] + sites.noise().map_or(0.0, |known| known[site]);
+        let noise = nuggets[sites.kind(site)] + scale.known_noise(sites, site);
         sill.sqrt() * f64::from(field[site * count + draw])
             + deviation(noise, JITTER * sill) * streams[draw].normal()
     };

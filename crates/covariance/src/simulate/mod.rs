@@ -27,7 +27,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 pub use sequence::Sequence;
 
-use crate::{Model, ModelError};
+use crate::{Model, ModelError, ScaleTotals};
 
 /// What to draw. The same request always gives the same sample.
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +59,7 @@ pub enum SimulationError {
     NoPanel,
     /// Its rows would lack a column.
     #[error(
-        "several nuggets, and slopes, need rows with further columns; give a file of such rows with --like"
+        "several nuggets, slopes and a scale need rows with further columns; give a file of such rows with --like"
     )]
     NoColumns,
     /// There are no sites, or too many.
@@ -76,7 +76,7 @@ impl Simulation {
         }
         if self.model.is_of_panels() {
             return Err(SimulationError::NoPanel);
-        } else if self.model.kinds() > 1 || self.model.slopes() > 0 {
+        } else if self.model.kinds() > 1 || self.model.slopes() > 0 || self.model.has_scale() {
             return Err(SimulationError::NoColumns);
         }
         let mut random = ChaCha8Rng::seed_from_u64(self.seed);
@@ -108,6 +108,11 @@ pub fn draws_like(
     }
     let mut draws = draws_at(&marked.place(&model.metric())?, model, count, seed)?;
     add_effects(&mut draws, marked, &model, seed);
+    let (scale, sites) = (model.scale(), marked.sites());
+    ScaleTotals::of(sites, 0..sites.len()).check(&scale).map_err(ModelError::from)?;
+    for draw in &mut draws {
+        draw.iter_mut().enumerate().for_each(|(row, it)| *it *= scale.at(sites.scale_terms(), row, 1.0));
+    }
     Ok(draws)
 }
 

@@ -56,6 +56,8 @@ pub struct Dataset {
     placement: Option<(Arc<MarkedSites>, Metric)>,
     /// The dataset that it was [selected](Self::select) from, and its rows there.
     chosen_from: Option<Arc<(Self, Sealed<Vec<u32>>)>>,
+    /// A column that is not in the file, with its name.
+    computed: Option<Arc<(String, Sealed<Vec<f64>>)>>,
 }
 
 impl Dataset {
@@ -82,7 +84,7 @@ impl Dataset {
         };
         // No answer rests on a sample.
         let (sites, values) = if thinning > 1 { read() } else { tile::made_twice(read) }?;
-        Ok(Self { sites, values, axes, source, thinning, placement: None, chosen_from: None })
+        Ok(Self { sites, values, axes, source, thinning, placement: None, chosen_from: None, computed: None })
     }
 
     /// Gives `visit` the value of every row of its file in turn, even if it is only a [sample](Self::sample) of those.
@@ -106,6 +108,13 @@ impl Dataset {
         typed::each_row(&*self.source, 1, &wanted, |cells| visit(cells[0], cells[1])).map(drop)
     }
 
+    /// The same, with each row's cells in the columns of these `names`.
+    pub fn each_row_of_file(&self, names: &[String], visit: impl FnMut(&[f64])) -> Result<(), DataError> {
+        let header = header(&*self.source)?;
+        let wanted = names.iter().map(|name| Ok((find(&header, name)?, measurement as Domain)));
+        typed::each_row(&*self.source, 1, &wanted.collect::<Result<Vec<_>, DataError>>()?, visit).map(drop)
+    }
+
     /// Whether it is a [sample](Self::sample) that leaves some rows out.
     pub fn is_sample(&self) -> bool {
         self.thinning > 1
@@ -126,6 +135,7 @@ impl Dataset {
             thinning: 1,
             placement,
             chosen_from: None,
+            computed: None,
         }
     }
 
@@ -138,6 +148,7 @@ impl Dataset {
             source,
             placement: Some((marked, metric)),
             chosen_from: self.chosen_from.clone(),
+            computed: self.computed.clone(),
             ..*self
         })
     }
@@ -145,6 +156,11 @@ impl Dataset {
     /// The same rows with other values.
     pub fn with_values(&self, values: Vec<f64>) -> Self {
         Self { values: values.into(), ..self.clone() }
+    }
+
+    /// The same rows, which are not a [selection](Self::select), with a column that [marks](MarkedSites::read) may name.
+    pub fn with_column(&self, name: &str, column: Vec<f64>) -> Self {
+        Self { computed: Some(Arc::new((name.into(), column.into()))), ..self.clone() }
     }
 
     /// Only these rows, of which there must be some. They keep the centre and the kinds that they have among all.
@@ -155,6 +171,7 @@ impl Dataset {
             source: self.source.clone(),
             placement: None,
             chosen_from: Some(Arc::new((self.clone(), rows.into()))),
+            computed: None,
             ..*self
         }
     }
@@ -172,6 +189,7 @@ impl Dataset {
             source: self.source.clone(),
             placement: None,
             chosen_from: self.chosen_from.clone(),
+            computed: self.computed.clone(),
             thinning: self.thinning,
         }
     }
@@ -317,8 +335,9 @@ impl MarkedSites {
         } else if let Some((all, rows)) = dataset.chosen_from.as_deref() {
             return Ok(Self::read(all, marks, has_time)?.select(rows));
         }
-        let column = |name: &str, domain| {
-            Ok(columns::read(&*dataset.source, dataset.thinning, &[name.into()], domain)?.remove(0))
+        let column = |name: &str, domain| match dataset.computed.as_deref() {
+            Some((its, column)) if its == name => Ok(column.to_vec()),
+            _ => Ok(columns::read(&*dataset.source, dataset.thinning, &[name.into()], domain)?.remove(0)),
         };
         Self::of_table(&dataset.sites, column, || dataset.table(), marks, has_time)
     }
@@ -328,6 +347,7 @@ impl Intact for Dataset {
     fn is_intact(&self) -> bool {
         self.sites.is_intact()
             && self.values.is_intact()
+            && self.computed.as_ref().is_none_or(|it| it.1.is_intact())
             && self.chosen_from.as_ref().is_none_or(|it| it.0.is_intact() && it.1.is_intact())
             && self.placement.as_ref().is_none_or(|it| it.0.is_intact())
     }

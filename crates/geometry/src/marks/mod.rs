@@ -58,6 +58,8 @@ pub struct Marks {
     pub slopes: Vec<String>,
     /// The step between their [knots](Knot), in the units of the range. It is zero without slopes.
     pub knots: f64,
+    /// The columns that the logarithm of the standard deviation is linear in.
+    pub scale: Vec<String>,
     /// Whether new sites may be of replicates that the data lacks.
     pub new_replicates: bool,
     /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
@@ -124,9 +126,10 @@ impl MarkedSites {
             .map(|name| name.as_ref().map(labels).transpose());
         let ranked = |((all, labels), name): ((_, _), &String)| Kinds::of(&labels, name).map(|it| (all, it));
         let kinds = kinds?.zip(marks.nugget_by.as_ref()).map(ranked).transpose()?;
+        let terms = marks.scale.iter().map(|name| column(name, measurement).map(Paged::from));
+        let sites = sites.clone().with_noise(noise).with_scale_terms(terms.collect::<Result<_, _>>()?);
         let slopes = marks.slopes.iter().map(|name| column(name, measurement).map(Paged::from));
-        let rows =
-            Self::new(sites.clone().with_noise(noise), times, [replicates?, groups?], kinds, marks.clone());
+        let rows = Self::new(sites, times, [replicates?, groups?], kinds, marks.clone());
         Ok(Self { slopes: slopes.collect::<Result<_, _>>()?, ..rows })
     }
 

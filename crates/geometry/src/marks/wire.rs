@@ -14,6 +14,7 @@ use crate::{Paged, Sites};
 struct Sent {
     places: Places,
     noise: Option<Vec<f64>>,
+    scale: Vec<Paged<f64>>,
     times: Option<Paged<f64>>,
     replicates: Option<Paged<u32>>,
     groups: Option<Paged<u32>>,
@@ -45,15 +46,16 @@ impl Serialize for MarkedSites {
             (sites.noise().map(|all| all.to_vec()), marks.clone(), *centre, *extent);
         let (times, replicates, groups) = (self.times.clone(), self.replicates.clone(), self.groups.clone());
         let kinds = (self.kinds.clone(), self.schema.kinds.clone());
+        let scale = sites.scale_terms().to_vec();
         let slopes = self.slopes.clone();
-        Sent { places, noise, times, replicates, groups, kinds, slopes, marks, centre, extent }
+        Sent { places, noise, scale, times, replicates, groups, kinds, slopes, marks, centre, extent }
             .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for MarkedSites {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Sent { places, noise, times, replicates, groups, kinds, slopes, marks, centre, extent } =
+        let Sent { places, noise, scale, times, replicates, groups, kinds, slopes, marks, centre, extent } =
             Sent::deserialize(deserializer)?;
         let (kinds, of_kinds) = kinds;
         let sites = match places {
@@ -63,13 +65,9 @@ impl<'de> Deserialize<'de> for MarkedSites {
         };
         let numbers = [noise.as_deref(), times.as_deref()].map(|all| all.map(<[_]>::len));
         let labels = [&replicates, &groups, &kinds].map(|all| all.as_deref().map(<[_]>::len));
-        if numbers
-            .into_iter()
-            .chain(labels)
-            .flatten()
-            .chain(slopes.iter().map(Paged::len))
-            .any(|length| length != sites.len())
-        {
+        let mut lengths =
+            numbers.into_iter().chain(labels).flatten().chain(slopes.iter().chain(&scale).map(Paged::len));
+        if lengths.any(|length| length != sites.len()) || scale.len() != marks.scale.len() {
             return Err(serde::de::Error::custom("a mark must be given for each site"));
         }
         let schema = Arc::new(Schema {
@@ -81,7 +79,7 @@ impl<'de> Deserialize<'de> for MarkedSites {
             kinds: of_kinds,
         });
         Ok(Self {
-            sites: sites.with_noise(noise),
+            sites: sites.with_noise(noise).with_scale_terms(scale),
             times,
             replicates,
             groups,

@@ -46,6 +46,7 @@ pub struct Sites {
     /// Only sites with both a height and a time have a fourth coordinate.
     fourth: Option<Paged<Twofold>>,
     noise: Option<Paged<f64>>,
+    scale_terms: Vec<Paged<f64>>,
     /// Only if they were placed for a model with several nuggets.
     kinds: Option<Paged<u8>>,
     /// Only if each site stands for the mean of some rows.
@@ -132,6 +133,7 @@ impl Sites {
         used.chain(self.degrees.iter().map(Paged::heap_bytes)).sum::<usize>()
             + of(&self.fourth)
             + of(&self.noise)
+            + self.scale_terms.iter().map(Paged::heap_bytes).sum::<usize>()
             + of(&self.kinds)
             + of(&self.stations)
     }
@@ -139,6 +141,11 @@ impl Sites {
     /// The same sites with this [known noise](Self::noise).
     pub fn with_noise(self, noise: Option<Vec<f64>>) -> Self {
         Self { noise: noise.map(Paged::from), ..self }
+    }
+
+    /// The same sites with these [terms of a scale](Self::scale_terms).
+    pub(crate) fn with_scale_terms(self, scale_terms: Vec<Paged<f64>>) -> Self {
+        Self { scale_terms, ..self }
     }
 
     /// The same sites with these [kinds](Self::kind).
@@ -152,7 +159,12 @@ impl Sites {
     }
 
     pub(crate) fn with_noise_of(self, other: &Self) -> Self {
-        Self { noise: other.noise.clone(), stations: other.stations.clone(), ..self }
+        Self {
+            noise: other.noise.clone(),
+            scale_terms: other.scale_terms.clone(),
+            stations: other.stations.clone(),
+            ..self
+        }
     }
 
     fn from_parts(sites: impl Iterator<Item = [f64; PARTS]>) -> Self {
@@ -190,6 +202,7 @@ impl Sites {
             degrees: None,
             fourth: None,
             noise: None,
+            scale_terms: Vec::new(),
             kinds: None,
             stations: None,
             station_noise: None,
@@ -292,6 +305,12 @@ impl Sites {
         self.noise.as_ref()
     }
 
+    /// The columns that the logarithm of a model's standard deviation is linear in, if it has any.
+    #[inline]
+    pub fn scale_terms(&self) -> &[Paged<f64>] {
+        &self.scale_terms
+    }
+
     /// The place of a site's nugget among those of the model that it was placed for.
     #[inline]
     pub fn kind(&self, index: usize) -> usize {
@@ -359,6 +378,7 @@ impl Sites {
             degrees: self.degrees().map(|all| indices.iter().map(|&index| all[index as usize]).collect()),
             fourth: self.fourth.as_ref().map(|all| selected(all, indices).into()),
             noise: self.noise().map(|all| selected(all, indices).into()),
+            scale_terms: self.scale_terms.iter().map(|all| selected(all, indices).into()).collect(),
             kinds: self.kinds.as_ref().map(|all| selected(all, indices).into()),
             stations: self.stations.as_ref().map(|all| selected(all, indices).into()),
             station_noise: self.station_noise.as_ref().map(|all| selected(all, indices).into()),
@@ -440,6 +460,7 @@ impl Intact for Sites {
             && self.degrees.is_intact()
             && self.fourth.is_intact()
             && self.noise.is_intact()
+            && self.scale_terms.is_intact()
             && self.kinds.is_intact()
             && self.stations.is_intact()
             && self.station_noise.is_intact()

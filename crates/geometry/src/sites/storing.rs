@@ -46,9 +46,10 @@ impl Sites {
             .once_placed((all[0].blur, all[0].stack), all[0].is_from_surface)
             .with_noise_in_pages(join(all, Self::noise), join(all, |it| it.stations.as_ref()))
             .with_kinds(join(all, |it| it.kinds.as_ref()))
+            .with_scale_terms((0..).map_while(|term| join(all, |it| it.scale_terms.get(term))).collect())
     }
 
-    /// Others that were placed as these were.
+    /// Others that were placed as these were. They have no terms of a scale, so their noise must have been divided already.
     pub fn others(&self, all: &[Detached]) -> Self {
         let column = |nth: usize| all.iter().map(move |site| site[nth]);
         let sites = Self::of_columns((0..PARTS).map(|part| column(part).collect()).collect(), None);
@@ -79,14 +80,15 @@ impl Sites {
 impl Serialize for Sites {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         assert!(self.fourth.is_none() && self.station_noise.is_none());
-        let marks = (&self.noise, &self.kinds, &self.stations, self.blur, self.stack);
+        let marks = (&self.noise, &self.scale_terms, &self.kinds, &self.stations, self.blur, self.stack);
         (&self.parts[..self.parts_used], &self.degrees, marks).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sites {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (used, degrees, (noise, kinds, stations, blur, stack)) = Deserialize::deserialize(deserializer)?;
-        Ok(Self { noise, kinds, stations, blur, stack, ..Self::of_columns(used, degrees) })
+        let (used, degrees, (noise, scale_terms, kinds, stations, blur, stack)) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self { noise, scale_terms, kinds, stations, blur, stack, ..Self::of_columns(used, degrees) })
     }
 }

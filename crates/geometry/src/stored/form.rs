@@ -328,6 +328,8 @@ impl Form {
         );
         let has_kinds = self.store.recipe.metric.nuggets > 1;
         let sites = sites.with_kinds(has_kinds.then(|| self.along_sites(count, Rows::kinds)));
+        let term = |term| self.along_sites(count, move |rows| rows.scale_term(term));
+        let sites = sites.with_scale_terms((0..self.store.recipe.marks.scale.len()).map(term).collect());
         let (last, has_noise) = (self.sites - 1, self.store.recipe.marks.noise.is_some() && !self.is_merged);
         let numbers = move |sites: Range<usize>| sites.map(|site| site.min(last) as u32).collect();
         sites.once_placed(self.placed.unwrap_or_default(), self.axes.len() == 2).with_noise_in_pages(

@@ -13,13 +13,14 @@ use crate::{Knot, PARTS, Paged, Sites};
 /// A row begins with its number in the file, from 0, and its value.
 const SITE: usize = 2;
 
-/// What a row has after those: the parts of its site, its degrees, its covariates, its noise, its slopes, and its labels.
+/// What a row has after those: the parts of its site, its degrees, its covariates, the terms of its scale, its noise, its slopes, and its labels.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Layout {
     /// There is room for those of the placed site.
     pub parts: usize,
     pub is_geographic: bool,
     covariates: usize,
+    scale_terms: usize,
     has_noise: bool,
     /// If there are any, the first two coordinates follow them, as they were given.
     slopes: usize,
@@ -35,6 +36,7 @@ impl Layout {
             parts: if is_geographic || !metric.is_euclidean() || flat > 3 { PARTS } else { flat },
             is_geographic,
             covariates: covariates.len(),
+            scale_terms: marks.scale.len(),
             has_noise: marks.noise.is_some(),
             slopes: marks.slopes.len(),
             has_labels: [&marks.replicate, &marks.effects, &marks.nugget_by].map(Option::is_some),
@@ -46,8 +48,13 @@ impl Layout {
         first..first + self.covariates
     }
 
+    /// The column that follows the covariates and the terms of the scale.
+    fn after_terms(self) -> usize {
+        self.covariates().end + self.scale_terms
+    }
+
     fn slopes(self) -> Range<usize> {
-        let first = self.covariates().end + usize::from(self.has_noise);
+        let first = self.after_terms() + usize::from(self.has_noise);
         first..first + self.slopes
     }
 
@@ -118,9 +125,14 @@ impl Rows {
         self.layout.covariates().map(|column| self.column(column)).collect()
     }
 
+    /// One of the [terms of their scale](Sites::scale_terms).
+    pub(super) fn scale_term(&self, term: usize) -> Vec<f64> {
+        self.column(self.layout.covariates().end + term)
+    }
+
     /// The known noise of each.
     pub fn noise(&self) -> Option<Vec<f64>> {
-        self.layout.has_noise.then(|| self.column(self.layout.covariates().end))
+        self.layout.has_noise.then(|| self.column(self.layout.after_terms()))
     }
 
     /// Each column whose coefficient varies.

@@ -82,7 +82,7 @@ impl Slice {
     fn read(&self, source: &dyn Source, recipe: &Recipe) -> Result<(Read, Rows), DataError> {
         let (header, marks) = (header(source)?, &recipe.marks);
         let (axes, mut wanted) = measurements_among(&header)?;
-        for name in &recipe.covariates {
+        for name in recipe.covariates.iter().chain(&marks.scale) {
             wanted.push((find(&header, name)?, measurement));
         }
         if let Some(name) = &marks.noise {

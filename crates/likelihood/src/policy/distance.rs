@@ -32,8 +32,8 @@ fn changes(from: &Model, to: &Model) -> impl Iterator<Item = (Role, f64)> {
     let change = |index: usize, a: f64, b: f64| match from.role(index) {
         _ if a == b => 0.0,
         _ if from.kind_of(index).is_some() => (b / a).ln(),
-        // The matrix that is factored does not depend on these.
-        Role::Effect | Role::Shift => 0.0,
+        // The matrix that is factored does not depend on these, but for a scale's part in the known noise.
+        Role::Effect | Role::Scale(_) | Role::Shift => 0.0,
         Role::Angle(_) => (b - a) / from.unit(index),
         Role::Shape(_) => 2.0 * (b / a).abs().ln(),
         _ => (b / a).ln(),

@@ -72,6 +72,8 @@ impl Attempt {
         let marked = self.marked(&held)?.into_new_sites(self.request.model.has(Extension::Bivariate));
         let mut columns = self.request.predict.as_deref().cloned().unwrap_or_default();
         columns.0.extend(names.iter().cloned().zip(held.columns(names).map_err(MeanError::Data)?));
+        let terms = marked.sites().scale_terms().iter().map(|term| term.to_vec());
+        columns.0.extend(self.request.marks.scale.iter().cloned().zip(terms));
         Targets::of_marked(kept, design, (&marked, &columns), &self.request).map_err(MeanError::Data)
     }
 

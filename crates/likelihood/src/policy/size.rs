@@ -49,7 +49,7 @@ impl Attempt {
         let Marks { replicate, effects, nugget_by, slopes, .. } = &request.marks;
         let has_labels = replicate.is_some() || effects.is_some() || nugget_by.is_some();
         let goes_by_site = !has_labels && slopes.is_empty() && !request.model.has_time();
-        let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows));
+        let few = Some(sites).filter(|&sites| Stations::are_few(sites, rows) && !request.model.has_scale());
         let (stations, fewest_stations) = if goes_by_site { (few, None) } else { (None, few) };
         let only_counts = request.model.has_indicators();
         let first = Self::first(request, stations.unwrap_or(rows));
@@ -96,6 +96,8 @@ impl Attempt {
         next.size.stations = stations.or(problem.stations().map(|stored| stored.count()));
         // Rows that make the matrix singular are left unmerged. Their number must not hide the reason.
         if next.size.stations.is_none() && self.request.model.nugget_range()[0] == 0.0 {
+            let localized = problem.localized(&self.request)?;
+            let problem = localized.as_ref().map_or(problem, |it| &it.problem);
             super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem), &self.request.model)?;
         }
         if self.request.model.has_indicators() {

@@ -88,7 +88,8 @@ impl Attempt {
             == (None, None, false)
             && (model.nugget_range()[0] > 0.0 || marks.noise.is_some())
             && marks.replicate.is_none()
-            && !model.has_time();
+            && !model.has_time()
+            && !model.has_scale();
         let is_large =
             (Experience::FEWEST_SITES..=MOST_SITES).contains(&rows) && self.method == Method::Multiscale;
         (is_plain_map && is_free && has_plain_rows && is_large)

@@ -12,7 +12,7 @@ use crate::common::{Trial, far_field, multiscale};
 use crate::members::Members;
 use crate::{assert_agree, whole};
 
-const MODELS: [&str; 9] = [
+const MODELS: [&str; 11] = [
     "noise flagged",
     "anisotropic sphere replicate",
     "stations logs",
@@ -22,6 +22,8 @@ const MODELS: [&str; 9] = [
     "stations kinds noise logs",
     "slopes kinds",
     "slopes sphere stations replicate effects",
+    "scale noise logs sphere",
+    "scale stations effects",
 ];
 
 fn case(features: &str, sites: usize) -> (String, Request) {
@@ -53,6 +55,10 @@ fn case(features: &str, sites: usize) -> (String, Request) {
     if has("slopes") {
         model = model.with_slopes(1).unwrap().with("slope_variance", 0.3);
     }
+    if has("scale") {
+        model =
+            model.with_scale(&["height", "day"]).unwrap().with("scale_height", 1.5).with("scale_day", -0.4);
+    }
     let column = |feature, name: &str| has(feature).then(|| name.into());
     let (noise, replicate, effects) =
         (column("noise", "noise"), column("replicate", "day"), column("effects", "group"));
@@ -64,6 +70,7 @@ fn case(features: &str, sites: usize) -> (String, Request) {
             nugget_by: column("kinds", "kind"),
             slopes: Vec::from_iter(column("slopes", "height")),
             knots: f64::from(has("slopes")) * if has("sphere") { 200.0 } else { 0.7 },
+            scale: model.scale_terms().map(Into::into).collect(),
             checks_labels: true,
             ..Marks::default()
         },

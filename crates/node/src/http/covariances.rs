@@ -23,6 +23,8 @@ pub struct Besides {
     nuggets: Option<usize>,
     /// Adds a variance for each of so many `slopes`.
     slopes: Option<usize>,
+    /// Adds a parameter for each of these terms of a `scale`, which have line feeds between them.
+    scale: Option<String>,
 }
 
 /// The parameters that go with one value of a `covariance` field.
@@ -35,5 +37,7 @@ pub async fn describe_covariance(
 ) -> Reply<Covariance> {
     let model = api::model_named(Some(&name), besides.transform)?.with_kinds(besides.nuggets.unwrap_or(1));
     let model = model.and_then(|it| it.with_slopes(besides.slopes.unwrap_or(0)));
+    let terms = Vec::from_iter(besides.scale.iter().flat_map(|terms| terms.lines()));
+    let model = model.and_then(|model| model.with_scale(&terms));
     Ok(Json(Covariance::from(&model.map_err(api::invalid)?)))
 }

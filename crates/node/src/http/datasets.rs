@@ -145,6 +145,7 @@ pub fn refuse_doubted_among(
     let is_read = |name: &String| {
         mean.is_some_and(|mean| mean.covariates.contains(name))
             || others.contains(name)
+            || model.scale_terms().any(|term| term == name)
             || name == geometry::TIME && model.has_time()
     };
     doubts.iter().find(|(name, _)| is_read(name)).map_or(Ok(()), |(_, refusal)| Err(invalid(refusal)))

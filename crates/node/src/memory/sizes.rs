@@ -60,11 +60,20 @@ const TERMS_OF_A_TRANSFORM: usize = 2;
 /// The terms that stand for a request's transform.
 fn of_transform(request: &Request) -> usize {
     request.model.transformation().map_or(0, |_| TERMS_OF_A_TRANSFORM)
+        + of_scale(&request.marks.scale, request.mean.terms())
+}
+
+/// A scale takes as much as so many terms of a mean: for its own in each order of the sites, for the divided design, and to find a local term.
+fn of_scale(scale: &[String], of_mean: usize) -> usize {
+    let local = 16 * scale.iter().filter(|term| covariance::Local::is_named(term)).count();
+    if scale.is_empty() { 0 } else { 2 * scale.len() + 2 + of_mean / 2 + local }
 }
 
 /// Those of a search's mean and of its transform.
 pub fn searched_terms(options: &api::Optimize) -> usize {
-    api::Mean::model(options.mean.as_ref()).terms() + options.transform.map_or(0, |_| TERMS_OF_A_TRANSFORM)
+    api::Mean::model(options.mean.as_ref()).terms()
+        + options.transform.map_or(0, |_| TERMS_OF_A_TRANSFORM)
+        + of_scale(&options.scale, 0)
 }
 
 /// Parsing `n` rows, or copying them from the cache.

@@ -8,6 +8,7 @@ pub mod effects;
 mod nested;
 pub mod panel;
 mod pollutants;
+pub mod scale;
 pub mod seeds;
 mod shift;
 mod slopes;
@@ -24,7 +25,7 @@ use crate::scales::Scales;
 pub const LONGEST_RANGE: f64 = 1e6;
 
 /// Each amends the guess of those before it. The first that states a parameter's bounds has its way.
-const ALL: [&dyn Component; 10] = [
+const ALL: [&dyn Component; 11] = [
     &nested::Nested,
     &anisotropy::Anisotropy,
     &spacetime::Spacetime,
@@ -34,6 +35,7 @@ const ALL: [&dyn Component; 10] = [
     &slopes::Slopes,
     &effects::RandomEffects,
     &panel::Nuggets,
+    &scale::Scale,
     &shift::Shift,
 ];
 

@@ -139,7 +139,7 @@ impl<'a> Survey<'a> {
                 guess.field_of(it).0 == 0
                     || guess.kind_of(it).is_some()
                     || guess.block_of(it) > Some(0)
-                    || guess.role(it) == Role::Shift
+                    || matches!(guess.role(it), Role::Scale(_) | Role::Shift)
             });
         for _ in 0..if is_plain { 1 } else { PASSES.0 } {
             let before = survey.height();

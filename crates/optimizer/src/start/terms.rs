@@ -72,6 +72,8 @@ enum Derivative {
     /// A sum of multiples of the covariance matrix and of the identity.
     Combined([f64; 2]),
     Generated(Box<Covariance>),
+    /// By this term of the scale. Each entry but the known noise is multiplied by the sum of the term at its two sites.
+    Scale(usize),
 }
 
 /// A thread's memory for terms.
@@ -207,6 +209,7 @@ impl Prepared {
         let derivative = |&index: &usize| match model.role(index) {
             Role::Nugget if model.kinds() == 1 => Derivative::Combined([0.0, 1.0]),
             Role::Shift | Role::Effect if model.kind_of(index).is_none() => Derivative::Combined([1.0, 0.0]),
+            Role::Scale(term) => Derivative::Scale(term),
             // The difference cancels if the field is faint.
             Role::Variance if is_plain && variance > 1e-3 * nugget => {
                 Derivative::Combined([1.0 / variance, -nugget / variance])
@@ -228,11 +231,24 @@ impl Prepared {
         Sums::zeros(Vec::from_iter(0..count), self.derivatives.len())
     }
 
-    fn generated(&self) -> impl Iterator<Item = &Covariance> {
-        self.derivatives.iter().filter_map(|derivative| match derivative {
-            Derivative::Generated(covariance) => Some(&**covariance),
-            Derivative::Combined(_) => None,
-        })
+    fn generated(&self) -> impl Iterator<Item = &Derivative> {
+        self.derivatives.iter().filter(|derivative| !matches!(derivative, Derivative::Combined(_)))
+    }
+
+    /// Writes the first `columns` of panel `p` of one of those.
+    fn fill(&self, derivative: &Derivative, sites: &Sites, p: usize, columns: &mut [Column]) {
+        let covariance = if let Derivative::Generated(own) = derivative { &**own } else { &self.covariance };
+        covariance.panels(sites, 0..sites.len(), 0..columns.len())(p, columns);
+        let &Derivative::Scale(term) = derivative else { return };
+        let centred = |site: usize| covariance.scale().centred(term, sites, site.min(sites.len() - 1));
+        let rows: Column = std::array::from_fn(|lane| centred(p * PANEL + lane));
+        for (site, column) in columns.iter_mut().enumerate() {
+            if site / PANEL == p {
+                column[site % PANEL] = covariance.without_known_noise(sites, site);
+            }
+            let own = centred(site);
+            izip!(column, rows).for_each(|(entry, row)| *entry *= row + own);
+        }
     }
 }
 
@@ -270,9 +286,15 @@ impl Term {
                     scratch.factor.fill_from(&scratch.shared, multiple, diagonal);
                 }
                 scratch.factor.cholesky().ok()?;
-                let (mut sums, mut vectors) = self.vectors(rows, model);
+                let scale = |site| model.covariance.scale().at(sites.scale_terms(), site, 1.0);
+                let scales =
+                    Vec::from_iter((0..sites.scale_terms().first().map_or(0, |it| it.len())).map(scale));
+                let (mut sums, mut vectors) = self.vectors(rows, model, &scales);
+                let levels = sums.vectors.iter().filter(|&&it| it < rows.effects() && !scales.is_empty());
+                let indicators = vectors[..levels.count() * scratch.factor.panels()].to_vec();
                 scratch.factor.forward(&mut vectors);
                 sums.logdet = logdet(&scratch.factor.reciprocals()[self.given..], model.scale);
+                scales.iter().skip(self.given).for_each(|&scale| sums.logdet += 2.0 * libm::log(scale));
                 let whitened =
                     Whitened { vectors, panels: scratch.factor.panels(), first: self.given / PANEL };
                 whitened.add_form(&mut sums.gram, &whitened.vectors, whitened.first..whitened.panels);
@@ -281,6 +303,7 @@ impl Term {
                     true => scratch.add_rows_of_b(&mut sums, model, &sites, &whitened),
                     false => scratch.add_gradient(&mut sums, model, &sites, &whitened),
                 }
+                scratch.unscale_indicators(&mut sums, model, &sites, (&indicators, &whitened));
                 Some(sums)
             };
             let sums = models.iter().map(of_model).collect();
@@ -293,8 +316,8 @@ impl Term {
     }
 
     /// The loadings on the effects that it meets, the mean's basis, the residual, and for the gradient by a shift the
-    /// slopes; with sums that have room for them.
-    fn vectors(&self, rows: &Rows, model: &Prepared) -> (Sums, Vec<Column>) {
+    /// slopes; with sums that have room for them. All but the loadings are divided by any `scales`.
+    fn vectors(&self, rows: &Rows, model: &Prepared, scales: &[f64]) -> (Sums, Vec<Column>) {
         let sites = self.sites.iter().map(|&site| site as usize);
         let of_site = |(nth, site)| rows.loadings(site).map(move |(effect, loading)| (effect, nth, loading));
         let loadings =
@@ -316,6 +339,7 @@ impl Term {
                 None => rows.vectors[nth].at(site),
             };
             vector.iter_mut().zip(sites.clone()).for_each(|(to, site)| *to = model.scale * entry(site));
+            izip!(vector, scales).for_each(|(entry, scale)| *entry /= scale);
         }
         let own = sites.skip(self.given);
         let jacobian = logs.map(|(logs, rows)| logs.jacobian(own.map(|site| rows[site] as usize)));
@@ -410,12 +434,40 @@ fn multiply(panel: &[Square], before: f64, vectors: &[Column], products: &mut [C
 }
 
 impl Scratch {
+    /// A derivative by the scale acts as if every vector were divided by that. This takes it back for the effects' `indicators` and loadings.
+    fn unscale_indicators(
+        &self,
+        sums: &mut Sums,
+        model: &Prepared,
+        sites: &Sites,
+        (indicators, whitened): (&[Column], &Whitened),
+    ) {
+        for (derivative, (_, form)) in izip!(&model.derivatives, &mut sums.derivatives) {
+            let (&Derivative::Scale(term), false) = (derivative, indicators.is_empty()) else { continue };
+            let mut weighted = indicators.to_vec();
+            for vector in weighted.chunks_mut(whitened.panels) {
+                for (site, entry) in vector.as_flattened_mut()[..sites.len()].iter_mut().enumerate() {
+                    *entry *= -2.0 * model.covariance.scale().centred(term, sites, site);
+                }
+            }
+            self.factor.forward(&mut weighted);
+            add_products(
+                form,
+                [&weighted, &whitened.vectors],
+                whitened.panels,
+                whitened.first..whitened.panels,
+            );
+        }
+    }
+
     /// Adds the derivatives and the information, a panel of each `B` at a time.
     fn add_rows_of_b(&mut self, sums: &mut Sums, model: &Prepared, sites: &Sites, whitened: &Whitened) {
         let Self { factor, derivatives, rows: [inverse, by_nugget, all], .. } = self;
         let (count, mut products) = (model.derivatives.len(), whitened.vectors.clone());
         derivatives.resize_with(derivatives.len().max(model.generated().count()), Lower::default);
-        model.generated().zip(&mut *derivatives).for_each(|(derivative, to)| generate(to, derivative, sites));
+        for (derivative, to) in model.generated().zip(&mut *derivatives) {
+            to.fill(sites.len(), |p, columns| model.fill(derivative, sites, p, columns));
+        }
         for p in whitened.first..whitened.panels {
             let (inverse, by_nugget, all) =
                 (inverse.resize(p + 1), by_nugget.resize(p + 1), all.resize(count * (p + 1)));
@@ -493,7 +545,7 @@ impl Scratch {
             of_identity += (0..PANEL).map(|k| weights[p][k][k]).sum::<f64>();
             for (derivative, trace, products) in izip!(model.generated(), &mut traces, &mut products) {
                 Lower::fill_panel(sites.len(), panel.resize(p + 1), |columns| {
-                    derivative.panels(sites, 0..sites.len(), 0..columns.len())(p, columns)
+                    model.fill(derivative, sites, p, columns)
                 });
                 *trace += symmetric_inner(panel, weights);
                 multiply(panel, 2.0, &solved, products, panels);

@@ -324,7 +324,10 @@ impl Batch<'_> {
                 Some(trend) => Some(self.judge.new_site(&site, trend, self.mapping.sill_at(target))),
                 None => self.judge.left_out(&site),
             };
-            rows.extend(self.mapping.row_of(estimate));
+            // The scales of new sites come last, with their draws.
+            let row = trend.is_none().then(|| self.mapping.targets.rows[target] as usize);
+            let scale = row.map_or(1.0, |row| setup.design.scale_of(row));
+            rows.extend(crate::scale::times(self.mapping.row_of(estimate), scale));
             if let Some(trend) = trend.filter(|_| draws.count > 0) {
                 let innovations = &self.innovations(target, &ties[nth], &kriged[nth * draws.count..]);
                 let doubts = &Vec::from_iter(self.judge.doubts(gaps, &trend));

@@ -40,6 +40,8 @@ pub(super) struct Lone {
     pub row: usize,
     /// As it was given.
     pub value: f64,
+    /// What its [estimate](Self::estimate) is yet to be multiplied by.
+    pub scale: f64,
     residual: f64,
     least: f64,
     excess: f64,
@@ -84,7 +86,8 @@ impl Lone {
             let excess = mapping.sill() * absolute * absolute + slip * least;
             let variance_error = excess + slip * least;
             if variance_error / least < TOLERANCE / 2.0 {
-                all.push(Self { row: row.number, value: row.value, residual, least, excess, variance_error });
+                let &Row { number, value, scale, .. } = row;
+                all.push(Self { row: number, value, scale, residual, least, excess, variance_error });
             }
         }
         all
@@ -105,6 +108,7 @@ impl Lone {
 struct Row {
     number: usize,
     value: f64,
+    scale: f64,
     /// Its terms, and then its entry of the data's vector.
     entries: Vec<Twofold>,
     noise: f64,
@@ -115,7 +119,13 @@ impl Row {
     fn new(setup: &Setup, (place, noise): (usize, f64), (number, value): (usize, f64)) -> Self {
         let vectors = &setup.design.vectors()[..=setup.design.terms()];
         let all = vectors[1..].iter().map(|vector| vector[place]).chain([vectors[0][place] / setup.unit()]);
-        Self { number, value, entries: all.map(Twofold::from).collect(), noise }
+        Self {
+            number,
+            value,
+            scale: setup.design.scale_of(place),
+            entries: all.map(Twofold::from).collect(),
+            noise,
+        }
     }
 
     /// Its size in the prediction that has these weights `along` the terms.

@@ -348,7 +348,8 @@ impl Mapping {
             let row = rows.chunks(self.columns()).nth(source)?;
             let lone = lone.iter().find(|it| it.row == index);
             let estimate = lone.and_then(|it| it.estimate(checked.residual.quadratic.hi));
-            let of_lone = estimate.map(|it| self.row_of(Some(it)));
+            let of_lone =
+                estimate.zip(lone).map(|(it, lone)| crate::scale::times(self.row_of(Some(it)), lone.scale));
             let [mean, variance, mean_error, variance_error] = of_lone.unwrap_or(*row.first_chunk()?);
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;

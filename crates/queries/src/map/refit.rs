@@ -59,7 +59,8 @@ pub(super) fn prediction(
     };
     sites.each().for_each(|stations| refit.predict(stations, &mut all));
     let is_loose = |&(row, station): &(u32, u32)| {
-        refit.kriged(station).excess * setup.unit().powi(2) > TOLERANCE * all.variance[row as usize]
+        let unit = setup.unit() * setup.design.scale_of(row as usize);
+        refit.kriged(station).excess * unit.powi(2) > TOLERANCE * all.variance[row as usize]
     };
     let loose = sites.each().flat_map(|stations| refit.rows(stations)).filter(is_loose).count();
     all.warnings.extend((loose > 0).then(|| {
@@ -114,8 +115,9 @@ impl Refit<'_> {
         let Some(errors) = self.errors(&self.gram_without(stations, &own_levels), &gaps) else { return };
         for (&(row, station), [error, doubt]) in izip!(&rows, errors) {
             let variance = self.kriged(station).variance + self.noises[row as usize] + doubt;
-            all.mean[row as usize] -= error * setup.unit();
-            all.variance[row as usize] = variance * setup.unit().powi(2);
+            let unit = setup.unit() * setup.design.scale_of(row as usize);
+            all.mean[row as usize] -= error * unit;
+            all.variance[row as usize] = variance * unit.powi(2);
         }
     }
 

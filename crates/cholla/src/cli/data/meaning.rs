@@ -4,6 +4,7 @@ use api::{Effects, Meaning};
 use covariance::Model;
 
 use super::{ColumnOptions, Data};
+use crate::cli::given::without_brackets;
 
 impl Data {
     /// That of this `model` on these rows.
@@ -37,12 +38,17 @@ impl ColumnOptions {
             levels: self.nugget_levels.clone(),
             slopes: self.slopes.clone(),
             knots: self.knots,
+            scale: model.scale_terms().map(Into::into).collect(),
+            scale_centre: self.scale_centre.clone(),
             ..Meaning::default()
         }
     }
 
-    /// With a fit's centre, unless they have their own or are projected.
-    pub fn centred_as(self, fit: &Meaning) -> Self {
+    /// With a fit's centres, unless they have their own. Projected sites have only that of a scale.
+    pub fn centred_as(mut self, fit: &Meaning) -> Self {
+        if self.scale_centre.is_empty() {
+            self.scale_centre.clone_from(&fit.scale_centre);
+        }
         Self { centre: self.centre.or(fit.centre.filter(|_| self.coordinates.is_empty())), ..self }
     }
 
@@ -62,6 +68,7 @@ impl ColumnOptions {
             nugget_levels: meaning.levels.clone(),
             slopes: meaning.slopes.clone(),
             knots: meaning.knots,
+            scale: meaning.scale.iter().map(|it| without_brackets(it).into()).collect(),
             ..Self::default()
         }
     }

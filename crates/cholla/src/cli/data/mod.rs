@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use api::{Effects, Error};
-use covariance::Model;
+use covariance::{Local, Model, ScaleTotals};
 use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
 use table::{Request, SiteChoice, Sites, Use};
@@ -95,6 +95,23 @@ pub struct ColumnOptions {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub knots: Option<f64>,
 
+    /// Columns that the logarithm of the standard deviation is linear in, each with a parameter scale_NAME. One may be
+    /// local(KM): the roughness of the values within about that distance
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    scale: Vec<String>,
+
+    /// Their values where the variances are the parameters' own [default: their means, and 0 for local, which comes last]
+    #[arg(
+        long,
+        alias = "scale-center",
+        value_name = "NUMBER,...",
+        value_delimiter = ',',
+        allow_hyphen_values = true
+    )]
+    #[serde(skip)]
+    pub scale_centre: Vec<f64>,
+
     /// Where anisotropy on the sphere takes east and north [default: the mean direction of the sites]
     #[arg(long, alias = "center", value_name = "LON,LAT", value_parser = centre, allow_hyphen_values = true)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -150,6 +167,8 @@ pub struct Data {
     beside: Vec<Column>,
     /// The labels of the random effects, which new sites may lack.
     effects: Option<Column>,
+    /// The columns of the scale.
+    scale: Vec<Column>,
     terms: Vec<Column>,
     pollutants: Option<Pollutants>,
 }
@@ -168,6 +187,10 @@ impl Data {
         columns.extend(options.effects_column().map(Column::open));
         let kinds = options.nugget_by.as_ref().map(|_| columns.len());
         columns.extend(options.nugget_by.as_ref().map(|name| Column::ranked(name, &options.nugget_levels)));
+        let (local, covariates): (Vec<_>, Vec<_>) =
+            options.scale_terms().partition(|term| Local::is_named(term));
+        let first_of_scale = columns.len();
+        Terms { covariates, ..Terms::default() }.add_to(&mut columns, &file)?;
         let first_term = columns.len();
         let slopes = file.names(&options.slopes);
         api::with_slopes(*model, &slopes, options.knots)?;
@@ -180,10 +203,11 @@ impl Data {
         wanted.columns.extend(values.get(1).map(|name| table::Wanted::new(name, Use::Number)));
         let (mut rows, mut cells) = Rows::read_with_either(file, &wanted, options.drop_missing, either)?;
         let mut has_constant = !terms.every_level;
-        columns
-            .iter_mut()
-            .zip(&cells)
-            .try_for_each(|(column, cells)| column.learn(cells, &mut has_constant, terms))?;
+        for (at, (column, cells)) in columns.iter_mut().zip(&cells).enumerate() {
+            // The variance is a scale's constant term.
+            let mut of_scale = true;
+            column.learn(cells, if at < first_term { &mut of_scale } else { &mut has_constant }, terms)?;
+        }
         name_apart(&mut columns);
         rows.report.iter().for_each(note);
         for (column, level) in
@@ -229,13 +253,16 @@ impl Data {
             replicate: has_replicate.then(|| name(beside.end - 1)),
             effects: effects.map(name),
             nugget_by: kinds.map(name).or(pollutants.as_ref().map(|it| it.column.source().into())),
+            scale: columns[first_of_scale..first_term].iter().flat_map(Column::names).collect(),
             new_replicates: false,
             centre: options.centre,
             checks_labels: false,
         };
         let marked =
             MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;
-        let marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
+        let mut marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
+        // The cluster works that out itself.
+        marks.scale.extend(local);
         let nugget_levels = kinds.map_or(Vec::new(), |at| columns[at].ranks().to_vec());
         match (&options.nugget_by, nugget_levels.len(), model.kinds()) {
             (Some(_), ..) if pollutants.is_some() => {
@@ -249,8 +276,9 @@ impl Data {
         }
         let names = sites.names.clone();
         let (lon_lat, coordinates) = if sites.geographic { (names, Vec::new()) } else { (Vec::new(), names) };
-        let [axes, beside, terms] =
-            [0..axes, beside, first_term..columns.len()].map(|part| columns[part].to_vec());
+        let [axes, beside, scale, terms] =
+            [0..axes, beside, first_of_scale..first_term, first_term..columns.len()]
+                .map(|part| columns[part].to_vec());
         Ok(Self {
             csv,
             dataset,
@@ -270,9 +298,19 @@ impl Data {
             axes,
             beside,
             effects: effects.map(|at| columns[at].clone()),
+            scale,
             terms,
             pollutants,
         })
+    }
+
+    /// A `model` with the terms and the centre of this data's scale. It must have a parameter for just those terms.
+    pub fn with_scale(&self, model: Model) -> Result<Model, Error> {
+        let model = api::with_scale(model, &self.marks.scale, &self.columns.scale_centre)?;
+        if !model.has_scale() {
+            return Ok(model);
+        }
+        Ok(ScaleTotals::of_file(&self.dataset, &self.marks.scale).map_err(invalid)?.centre(model))
     }
 
     /// The mean's covariates as the cluster names them, with a column for each level of a factor but its reference.
@@ -317,7 +355,13 @@ impl Data {
 
     /// Every column that the model reads, under the cluster's names.
     pub fn table(&self) -> Result<Columns, Error> {
-        let columns = self.axes.iter().chain(&self.beside).chain(&self.terms).flat_map(Column::names);
+        let columns = self
+            .axes
+            .iter()
+            .chain(&self.beside)
+            .chain(&self.scale)
+            .chain(&self.terms)
+            .flat_map(Column::names);
         let names = Vec::from_iter(
             columns
                 .chain(self.marks.noise.clone())
@@ -380,6 +424,8 @@ impl ColumnOptions {
             nugget_levels: earlier.nugget_levels.clone(),
             slopes: if self.slopes.is_empty() { &earlier.slopes } else { &self.slopes }.clone(),
             knots: self.knots.or(earlier.knots),
+            scale: if self.scale.is_empty() { &earlier } else { self }.scale.clone(),
+            scale_centre: self.scale_centre.clone(),
             centre: self.centre,
             drop_missing: self.drop_missing || earlier.drop_missing,
             reading: self.reading.clone().or(earlier.reading.clone()),
@@ -399,7 +445,13 @@ impl ColumnOptions {
             .split(',')
             .chain([self.value()])
             .chain(self.value().split(',').filter(|&it| it != self.value()));
-        named.chain(self.effects_column()).chain(usual).map(|name| name.trim().into()).collect()
+        let scale = self.scale_terms().filter(|term| !Local::is_named(term));
+        named.chain(self.effects_column()).chain(usual).map(|name| name.trim().into()).chain(scale).collect()
+    }
+
+    /// An empty one stands for none, in place of a saved fit's.
+    fn scale_terms(&self) -> impl Iterator<Item = String> {
+        self.scale.iter().map(|term| term.trim().to_owned()).filter(|term| !term.is_empty())
     }
 
     fn effects_column(&self) -> Option<&str> {

@@ -66,7 +66,12 @@ impl Data {
     }
 
     fn needed(&self) -> impl Iterator<Item = &Column> {
-        self.axes.iter().chain(&self.beside).chain(&self.terms).filter(|it| !it.names().is_empty())
+        self.axes
+            .iter()
+            .chain(&self.beside)
+            .chain(&self.scale)
+            .chain(&self.terms)
+            .filter(|it| !it.names().is_empty())
     }
 
     fn optional(&self) -> impl Iterator<Item = &Column> {

@@ -169,8 +169,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     if let Some(sheet) = sheet {
         let ground =
             Ground::new([coordinates[0], coordinates[1]], &data.dataset.axes(), &data.axis_names(), None);
-        let (anomalies, longest) =
-            (anomalies(&table, &model, outcome.coefficients.as_ref()), data.dataset.sites().diameter() / 2.0);
+        let (anomalies, longest) = (
+            anomalies((&data, &table), &model, outcome.coefficients.as_ref()),
+            data.dataset.sites().diameter() / 2.0,
+        );
         let variogram = sheet::variogram(&model, &data.marked, &anomalies, longest).map_err(invalid)?;
         written = written.and(sheet.write(|file| sheet::draw(file, &ground, &outcome.rows, &variogram)));
     }
@@ -255,8 +257,10 @@ async fn hold_out(
         predictor.part = (fold, folds.count);
         predictor.replace_data(client, &select(&kept)).await.map_err(in_fold)?;
         let (found, coefficients) = predictor.at(client, &select(&held)).await.map_err(in_fold)?;
-        for (&row, field) in held.iter().zip(Held::all(held.iter().map(|&row| values[row]), &found, model)) {
-            outcome.rows[row].predicted = field.predicted.with_noise(model.noise(&data.marked, row));
+        let fields = Held::all(held.iter().map(|&row| values[row]), &found, model);
+        for (nth, (&row, field)) in held.iter().zip(fields).enumerate() {
+            let nugget = model.nugget_of(&data.marked, row) * found.scale.get(nth).map_or(1.0, |it| it * it);
+            outcome.rows[row].predicted = field.predicted.with_noise(nugget + known_noise(data, row));
         }
         let [of_mean, of_variance] = outcome.bounds;
         outcome.bounds = [of_mean.max(found.mean_error_bound), of_variance.max(found.variance_error_bound)];
@@ -269,13 +273,16 @@ async fn hold_out(
     Ok(outcome)
 }
 
-/// The values, on the model's scale, less the terms of their fitted mean. An intercept changes no difference, so it stays.
-fn anomalies(table: &Columns, model: &Model, coefficients: Option<&Estimates>) -> Vec<f64> {
+/// The values, on the model's scale, less the terms of their fitted mean. They are divided by the model's scale, but for
+/// any local term of that.
+fn anomalies((data, table): (&Data, &Columns), model: &Model, coefficients: Option<&Estimates>) -> Vec<f64> {
     let mut anomalies = Vec::from_iter(table.0["value"].iter().map(|&value| model.to_gaussian(value)));
     for (name, estimate) in coefficients.iter().flat_map(|it| it.names.iter().zip(&it.estimates)) {
-        let terms = table.0.get(name).into_iter().flatten();
+        let terms = table.0.get(name).into_iter().flatten().chain(std::iter::repeat(&1.0));
         anomalies.iter_mut().zip(terms).for_each(|(anomaly, term)| *anomaly -= estimate * term);
     }
+    let (scale, terms) = (model.scale(), data.marked.sites().scale_terms());
+    anomalies.iter_mut().enumerate().for_each(|(row, it)| *it *= scale.at(terms, row, -1.0));
     anomalies
 }
 
