@@ -47,8 +47,9 @@ def by_name(
     for nth, name in enumerate(slopes, 1):
         column = table[data.sent_covariates[data.covariates.index(name)]].to_numpy(float)
         found[f"slope_variance{nth if nth > 1 else ''}"] = 0.0, 100 * high / np.mean(column[column != 0] ** 2)
-    # A standard deviation of a term may change the scale by a factor of e^2 at most. A local term is in logarithms already.
-    most = {f"scale_{term}": 2 / table[term].std() if term in table else 2.0 for term in (data.spread.names if data.spread else [])}
+    # A term's standard deviation may change the scale by a factor of e^2 at most. A local term is a logarithm already.
+    terms = data.spread.names if data.spread else []
+    most = {f"scale_{term}": 2 / table[term].std() if term in table else 2.0 for term in terms}
     return found | {name: (-it, it) for name, it in most.items()}
 
 

@@ -20,7 +20,7 @@ _of_estimates: dict[tuple[str, float], list[Meaning] | None] = {}
 
 @dataclass(frozen=True)
 class Transferred:
-    """What goes with a fit's parameters: the centres of its anisotropy and of its scale, and `warnings` for what is made from them."""
+    """What goes with a fit's parameters: the centres of its anisotropy and its scale, and `warnings`."""
 
     centre: list[float] | None = None
     warnings: tuple[str, ...] = ()
@@ -40,7 +40,8 @@ def of_data(data: Data) -> Meaning:
     if marks.time is not None:
         meaning["dated"] = data.frame[marks.time].dtype.kind == "M"
     if spread := data.spread:
-        meaning |= {"scale": spread.names, "scale_centre": spread.centre} | ({"scale_basis": spread.basis} if spread.basis else {})
+        meaning |= {"scale": spread.names, "scale_centre": spread.centre}
+        meaning |= {"scale_basis": spread.basis} if spread.basis else {}
     if marks.pollutant:
         return meaning | {"response": levels}
     meaning |= {"response": [expression], "expressions": {expression: columns}} if expression else {"response": columns}
@@ -73,8 +74,9 @@ def transfer(
                 groups.append((records, names := []))
             names.append(name)
     answers = [_of_any(records, names, to, ask) for records, names in groups]
-    centre, scale_centre = (next((it[name] for it in answers if name in it), None) for name in ("centre", "scale_centre"))
-    return Transferred(centre, tuple(dict.fromkeys(warning for it in answers for warning in it.get("warnings", []))), scale_centre)
+    centres = {name: it[name] for it in reversed(answers) for name in ("centre", "scale_centre") if name in it}
+    warnings = tuple(dict.fromkeys(warning for it in answers for warning in it.get("warnings", [])))
+    return Transferred(warnings=warnings, **centres)
 
 
 def _of_any(records: list[Meaning], names: list[str], to: Meaning, ask: Callable[[Any], Any]) -> Any:
