@@ -43,12 +43,15 @@ def case(features, mean, share, sites=40, times=12, seed=0):
     if "group" in features:
         table["group"], fields["effects"] = np.where(site > sites, 99, 3 * rng.integers(5, size=rows)), "group"
         table["height"] += rng.random(rows)
+    if "labels" in features:
+        table["group"], fields["effects"] = 7 * site, "group"
     if "replicate" in features:
         table["day"], fields["replicate"] = rng.integers(3, size=rows), "day"
     if "noise" in features:
         table["noise"], fields["noise"] = size * 10 ** rng.uniform(-2, 0, rows), "noise"
     if "kinds" in features:
         table["kind"], fields["nugget_by"] = rng.choice([1, 2, 3], rows, p=[0.2, 0.6, 0.2]), "kind"
+        table["kind"] = table.kind.to_numpy()[site] if "labels" in features else table.kind
         parameters |= {"nugget2": 3 * size, "nugget3": 0.01 * size}
     if "slopes" in features:
         # The last new sites are beyond the data's knots.
@@ -58,7 +61,7 @@ def case(features, mean, share, sites=40, times=12, seed=0):
         parameters |= {"slope_variance": 0.7 * size, "slope_variance2": 0.3 * size}
     parameters |= {} if share is None else {"effect_variance": share * size}
     is_kept = (site < sites) & (rng.random(rows) < 0.9)
-    data, new = table[is_kept], pd.concat([table[~is_kept][:6], table[site >= sites][:: times // 4]])
+    data, new = table[is_kept], pd.concat([table[~is_kept][:6], table[site >= sites][:: max(times // 4, 1)]])
     values = np.linalg.cholesky(Mixed(data, parameters).sigma) @ rng.standard_normal(len(data))
     dense = Mixed(data.assign(value=values + bool(mean) * (50 + 4 * data.height)), parameters, mean)
     return dense, new, fields | {"covariance": ",".join(names) or None}
@@ -261,9 +264,10 @@ def test_too_many_sites_are_fitted_without_effects_and_without_errors_of_periods
     drawn = fields | {"predict": new.to_dict("list"), "draws": 2}
     assert evaluate(cluster, dense, drawn)["prediction"]["withholds_period_errors"]
     assert "withholds_period_errors" not in evaluate(cluster, dense, drawn | {"effects": "none"})["prediction"]
-    assert "510 levels" in str(refusal(opened, cluster, dense.data, optimize=fields | {"effects": "(site)"}))
+    dense, _, fields = case({"time"}, MEAN, None, sites=1010, times=4)
+    assert "1010 levels" in str(refusal(opened, cluster, dense.data, optimize=fields | {"effects": "(site)"}))
     failed = cluster.evaluate(opened(cluster, dense.data), dense.parameters | {"effect_variance": 1}, **fields)
-    assert failed["error"]["code"] == "invalid_input" and "510 levels" in failed["error"]["message"]
+    assert failed["error"]["code"] == "invalid_input" and "1010 levels" in failed["error"]["message"]
 
 
 def test_a_fit_whose_effects_take_too_much_memory_says_so(tmp_path):

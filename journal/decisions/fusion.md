@@ -36,3 +36,11 @@ The study's simulation with the fresh seed 7 has 100,000 cheap sensors, 600 refe
 | GPBoost 1.8.0 with both coefficients varying, and the true ratio of the noises | 1.44 | 95.0% | 431, 11 |
 
 About three fifths of the fit is its survey, which carries the knots' vectors through every block. Two exact evaluations followed.
+
+## The effects of many stations
+
+An effect that one station has to itself moves only that station's mean. So its variance joins that mean's noise, and it needs no vector. That is done from 501 levels on, or from 1,001 if there are new sites.
+A new site with such a level would need the covariance `t` with one station, which the maps' regressions and their treecode do not have. It takes the indicators up to their limit, which is now that of the knots, and is refused beyond.
+The survey has the effects in each block's matrix.
+
+Not done: under `spacetime` a site's effect spans many stations. It still needs an indicator, and `network` remains the model for thousands of sites in time.

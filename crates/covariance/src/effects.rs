@@ -2,14 +2,18 @@
 //!
 //! That adds `effect_variance Z Z'` to the matrix, where `Z` has an indicator for each level. No entry of it is generated.
 //! The indicators join the [design](crate::Design), and are regressed on with a ridge. See `journal/decisions/effects.md`.
+//!
+//! But if there are many levels, and each is one station of merged rows, their variance *joins* the noise of the stations' means.
 
 use geometry::{Knot, MOST_SLOPES};
 use serde::{Deserialize, Serialize};
 
 use crate::{Domain, Model, Parameter, Role, slope_named};
 
-/// The most levels that a model may have. Each is one more vector to solve for, and judging those takes their cube.
-pub const MAX_LEVELS: usize = 500;
+/// The most levels that may have indicators. Each is one more vector to solve for, and judging those takes their cube.
+pub const MAX_LEVELS: usize = 1_000;
+/// More levels than this are not given indicators unless they are asked for, and cannot join their stations' noise.
+pub const FEW_LEVELS: usize = 500;
 
 /// The variance of the effects.
 pub const EFFECT_VARIANCE: Parameter = Parameter {
@@ -62,10 +66,11 @@ impl Model {
     }
 }
 
-/// What to tell the user of a [panel](geometry::MarkedSites::series_in_panel) with more `series` than may have effects.
+/// What to tell the user of a [panel](geometry::MarkedSites::series_in_panel) with more `series` than get effects unasked.
 pub fn too_many_sites(series: usize) -> String {
     format!(
-        "the data return to {series} sites, and at most {MAX_LEVELS} can have effects. So nothing lasts at a site in this \
-         model, and a mean over a period gets no interval. Use the covariance `network`"
+        "the data return to {series} sites, and at most {FEW_LEVELS} get effects unasked. So nothing lasts at a site in this \
+         model, and a mean over a period gets no interval. Use the covariance `network`, or with up to {MAX_LEVELS} sites set \
+         `effects` to `(site)`"
     )
 }

@@ -24,7 +24,7 @@ mod small_factor;
 mod terms;
 pub mod transformation;
 
-pub use effects::{BLOCKS, Blocks, EFFECT_VARIANCE, MAX_LEVELS, too_many_sites};
+pub use effects::{BLOCKS, Blocks, EFFECT_VARIANCE, FEW_LEVELS, MAX_LEVELS, too_many_sites};
 pub use eigenpairs::eigenpairs;
 pub use extension::Extension;
 pub use family::{BranchCut, FAMILIES, Family, SERIES_TERMS};

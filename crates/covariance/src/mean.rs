@@ -85,8 +85,8 @@ pub enum MeanError {
     )]
     Collinear(String),
     #[error(
-        "the random effects have {0} levels, each within one replicate, and at most {MAX_LEVELS} can be computed with; \
-         group the rows more coarsely, fit one region at a time, or set `effects` to `none`"
+        "the random effects have {0} levels, each within one replicate, and at most {MAX_LEVELS} can be computed with, \
+         unless each is a station that repeats its rows at one time; group the rows more coarsely, fit one region at a time, or set `effects` to `none`"
     )]
     TooManyLevels(usize),
     #[error(

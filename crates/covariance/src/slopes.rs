@@ -6,7 +6,7 @@ use geometry::{Knot, MOST_SLOPES};
 use crate::{EFFECT_VARIANCE, MeanError, Model, Parameter};
 
 /// The most knots that a model may have, together with any levels. Each is one more vector to solve for.
-pub const MAX_KNOTS: usize = 1_000;
+pub const MAX_KNOTS: usize = crate::MAX_LEVELS;
 
 const fn variance(name: &'static str) -> Parameter {
     let description = "The variance of the coefficient of one of the `slopes`, on average over the map.";

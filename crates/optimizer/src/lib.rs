@@ -248,12 +248,13 @@ impl Search {
         let (options, lacks_effects) =
             &components::effects::decided(&Optimize { kinds: marked.kinds(), ..options.clone() }, &marked)?;
         let levels = options.model()?.effect_variance().map_or(0, |_| marked.levels().count);
+        let indicators = if components::effects::join(&marked, levels) { 0 } else { levels };
         if options.model()?.is_of_panels() {
             components::panel::check(&options.model()?, &marked)?;
-        } else if levels > MAX_LEVELS {
+        } else if indicators > MAX_LEVELS {
             return Err(invalid(MeanError::TooManyLevels(levels)));
         }
-        let knots = check_knots(marked.knots(MAX_KNOTS), levels).map_err(invalid)?;
+        let knots = check_knots(marked.knots(MAX_KNOTS), indicators).map_err(invalid)?;
         let (design, shifts) = shift::design(dataset, options, marked.sites().noise().map(|it| &**it))?;
         let mut scales = Scales::of(&marked, &design, unbounded.is_some()).with_slopes(&marked, &knots);
         if options.model()?.has(covariance::Extension::Bivariate) {

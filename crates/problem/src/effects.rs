@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use covariance::{Design, MAX_KNOTS, MAX_LEVELS, MeanError, Model, check_knots};
+use covariance::{Design, MAX_KNOTS, MAX_LEVELS, MeanError, check_knots};
 use geometry::stored::{CHUNK, Form, Life, Survey};
-use geometry::{Knot, MarkedSites, Marks, Paged, knots_among};
+use geometry::{Knot, MarkedSites, Marks, Numbering, Paged, knots_among};
 use serde::{Deserialize, Serialize};
 use tile::Intact;
 
@@ -40,11 +40,11 @@ enum Rows {
 }
 
 impl Counted {
-    pub fn of_stored(form: &Form) -> Result<Self, MeanError> {
+    pub fn of_stored(form: &Form, has_levels: bool) -> Result<Self, MeanError> {
         let has_slopes = !form.store.recipe.marks.slopes.is_empty();
         let of_row = form.along_rows(|rows| rows.labels()[1].take().unwrap_or_default());
         let knots = if has_slopes { form.survey(AllKnots) } else { Vec::new() };
-        Self::new((form.effects, of_row), knots, Rows::Stored(form.clone()))
+        Self::new((if has_levels { form.effects } else { 0 }, of_row), knots, Rows::Stored(form.clone()))
     }
 
     fn new((levels, of_row): (usize, Paged<u32>), knots: Vec<Knot>, rows: Rows) -> Result<Self, MeanError> {
@@ -98,24 +98,31 @@ impl Survey for AllKnots {
 }
 
 impl Problem {
-    /// How many vectors a model's random effects take under these marks. Fails if they are too many.
-    pub fn count_effects(&self, model: &Model, marks: &Marks) -> Result<usize, MeanError> {
-        self.effects(model, marks).map(|it| it.levels + it.knots.len())
+    /// How many levels its rows have under these marks.
+    pub fn count_levels(&self, marks: &Marks) -> Result<usize, MeanError> {
+        match self.stored() {
+            Some(stored) => Ok(stored.form.effects),
+            None => Ok(self.with_loadings(marks)?.levels().count),
+        }
+    }
+
+    /// How many vectors the random effects take under these marks, with or without the levels' indicators. Fails if they are too many.
+    pub fn count_effects(&self, marks: &Marks, has_levels: bool) -> Result<usize, MeanError> {
+        self.effects(marks, has_levels).map(|it| it.levels + it.knots.len())
     }
 
     /// A `plain` design with those vectors.
     pub fn with_effects(
         &self,
         plain: Arc<Design>,
-        model: &Model,
         marks: &Marks,
+        has_levels: bool,
     ) -> Result<Arc<Design>, MeanError> {
         let make = || {
-            let design = self.effects(model, marks)?.added_to(Design::clone(&plain));
+            let design = self.effects(marks, has_levels)?.added_to(Design::clone(&plain));
             // The copy has a new seal, which would hide damage to the original. So that takes its place, to be found out.
             Ok(if plain.is_intact() { Arc::new(design) } else { plain.clone() })
         };
-        let has_levels = model.effect_variance().is_some();
         let will_do = |kept: &WithEffects| {
             Arc::ptr_eq(&kept.plain, &plain)
                 && (&kept.marks, kept.has_levels) == (marks, has_levels)
@@ -125,16 +132,20 @@ impl Problem {
         self.cached(will_do, made).design.clone()
     }
 
-    fn effects(&self, model: &Model, marks: &Marks) -> Result<Counted, MeanError> {
-        if let Some(stored) = self.stored() {
-            return Counted::of_stored(&stored.form);
-        }
-        let rows = MarkedSites::read(
+    fn with_loadings(&self, marks: &Marks) -> Result<MarkedSites, MeanError> {
+        Ok(MarkedSites::read(
             self.dataset(),
             &Marks { noise: None, scale: Vec::new(), ..marks.clone() },
             false,
-        )?;
-        let levels = model.effect_variance().map(|_| rows.levels()).unwrap_or_default();
+        )?)
+    }
+
+    fn effects(&self, marks: &Marks, has_levels: bool) -> Result<Counted, MeanError> {
+        if let Some(stored) = self.stored() {
+            return Counted::of_stored(&stored.form, has_levels);
+        }
+        let rows = self.with_loadings(marks)?;
+        let levels = if has_levels { rows.levels() } else { Numbering::default() };
         Counted::new((levels.count, levels.of_row.into()), rows.knots(MAX_KNOTS), Rows::Here(rows.into()))
     }
 }

@@ -108,7 +108,8 @@ impl Setup {
         let totals = model.has_scale().then(|| problem.scale_totals());
         let design =
             if model.has_scale() { design.scaled(model.scale(), sites.scale_terms()).into() } else { design };
-        let merged = problem.stations().map(|stations| stations.merge(&design, &model));
+        let joined = model.effect_variance().filter(|_| design.blocks().0[0] == 0);
+        let merged = problem.stations().map(|stations| stations.merge(&design, &model).with_effect(joined));
         let covariance = |merged: &Option<Merged>, factor: f64| match merged {
             Some(merged) => Covariance::scaled(&model, factor).of_stations(merged.noise()),
             None => Covariance::scaled(&model, factor),
@@ -238,7 +239,8 @@ impl Setup {
         let is_variance =
             |index: &usize| request.model.role(*index) == Role::Variance && !generated.contains(index);
         let mut known_noise = None;
-        match request.gradient.iter().copied().find(is_variance).filter(|_| request.has_unequal_noise()) {
+        let has_other_noise = request.has_unequal_noise() || self.joined_effect().is_some();
+        match request.gradient.iter().copied().find(is_variance).filter(|_| has_other_noise) {
             Some(index) if self.noise.usual > FAINT * self.covariance.model().variance() => {
                 generated.push(index)
             }
@@ -252,6 +254,8 @@ impl Setup {
         if self.merged.is_some() && !request.has_unequal_noise() && request.gradient.iter().any(is_implied) {
             generated.push(self.nugget_index());
         }
+        let is_joined = |&index: &usize| request.model.block_of(index) != self.block_of(index);
+        generated.extend(request.gradient.iter().copied().filter(is_joined));
         let last = generated.iter().copied().fold(last, usize::max);
         let derivative = |index: usize| match self.is_shift(index) {
             true => self.covariance.clone(),
@@ -348,6 +352,16 @@ impl Setup {
     pub fn large_noise(&self, order: &Ordered, site: usize) -> Option<f64> {
         let noise = (site < order.rows.len()).then(|| self.covariance.noise(&order.sites, site).hi);
         noise.filter(|&noise| noise > self.diagonal)
+    }
+
+    /// The scaled variance of the levels' effects, if they have no indicators but have joined the stations' noise.
+    pub fn joined_effect(&self) -> Option<f64> {
+        self.merged.as_ref()?.effect()
+    }
+
+    /// The block of the design's effects whose variance is the parameter at `index`, if there is one.
+    pub fn block_of(&self, index: usize) -> Option<usize> {
+        self.model.block_of(index).filter(|&block| block > 0 || self.joined_effect().is_none())
     }
 
     /// The place of the nugget in the model.

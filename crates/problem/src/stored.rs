@@ -114,12 +114,18 @@ pub(crate) struct Vectors {
     mean: Mean,
     shift: Option<f64>,
     has_slopes: bool,
+    has_levels: bool,
 }
 
 impl Vectors {
     pub fn of(design: &Design) -> Self {
         let has_slopes = design.vectors().len() > 1 + design.regressors();
-        Self { mean: design.mean().clone(), shift: design.logs().map(Logs::shift), has_slopes }
+        Self {
+            mean: design.mean().clone(),
+            shift: design.logs().map(Logs::shift),
+            has_slopes,
+            has_levels: design.blocks().0[0] > 0,
+        }
     }
 
     pub fn design(&self, form: &Form) -> Design {
@@ -129,7 +135,7 @@ impl Vectors {
                 let given = untransformed(form, form.along_rows(Rows::values), design.into());
                 design = Logs::new(given.into(), shift)?.design(self.has_slopes);
             }
-            Counted::of_stored(form).map(|effects| effects.added_to(design))
+            Counted::of_stored(form, self.has_levels).map(|effects| effects.added_to(design))
         };
         make().expect("it has been made before")
     }

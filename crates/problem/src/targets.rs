@@ -91,7 +91,14 @@ impl Targets {
         if draws.count > 0 && sites.is_torn() {
             return Err(DataError::TooLongToDraw);
         }
-        let levels = if design.blocks().0[0] > 0 { dataset.levels_of(marked) } else { Vec::new() };
+        let has_levels = model.effect_variance().is_some() && !model.is_of_panels();
+        let levels = if has_levels { dataset.levels_of(marked) } else { Vec::new() };
+        // Effects without indicators are those of stations, and a map takes them as noise.
+        if design.blocks().0[0] == 0
+            && let Some(site) = levels.iter().position(|&level| (level as usize) < dataset.len())
+        {
+            return Err(DataError::LevelOfManyStations { row: site + 1, most: covariance::MAX_LEVELS });
+        }
         let loaded = (model.slopes() > 0).then(|| marked.clone());
         let terms = model.scale_terms().map(|term| columns.column(term)).collect::<Result<Vec<_>, _>>()?;
         let (scale, mut trend) = (model.scale(), design.extend(columns)?);

@@ -137,7 +137,7 @@ impl Gradient {
             _ => vec![(Term::Identity, model.variance())],
         };
         let of_block =
-            |(place, &index)| Some((place, effects::Derivative::new(setup, all, model.block_of(index)?)));
+            |(place, &index)| Some((place, effects::Derivative::new(setup, all, setup.block_of(index)?)));
         let of_effects = Vec::from_iter(parameters.iter().enumerate().filter_map(of_block));
         let by_effects =
             |index: usize| of_effects.iter().find(|it| parameters[it.0] == index).map(|it| &it.1);
@@ -188,7 +188,7 @@ impl Gradient {
         };
         let size = |&index: &usize| match roles[index] {
             Role::Shift => 0.0,
-            _ if model.block_of(index).is_some() => 0.0,
+            _ if setup.block_of(index).is_some() => 0.0,
             _ => terms(index).iter().map(size).sum(),
         };
         let mut sizes = Vec::from_iter(parameters.iter().map(size));

@@ -269,7 +269,7 @@ impl Whitened {
             Dense::product_transposed(indicators.whole(), indicators.whole())
         };
         let widened = |(&index, derivative): (&usize, &Original)| {
-            let outer = model.block_of(index).map(outer);
+            let outer = setup.block_of(index).map(outer);
             Original::from(Dense::from_fn(count + levels, count + levels, |r, c| match &outer {
                 _ if r.max(c) >= count => 0.0,
                 Some(outer) => model.variance() * outer.get(r, c),

@@ -1,7 +1,7 @@
 //! Predictions at new sites, from what kriging measured.
 
 use check::{Checked, Sums};
-use covariance::{MAX_LEVELS, too_many_sites};
+use covariance::{FEW_LEVELS, too_many_sites};
 use geometry::{Dataset, TIME};
 use itertools::Itertools;
 use problem::Targets;
@@ -63,7 +63,7 @@ impl Prediction {
             && times.is_some_and(|times| !times.iter().all_equal());
         match is_at_risk.then(|| dataset.marked().series_in_panel()).flatten() {
             None | Some(..=1) => {}
-            Some(series) if series <= MAX_LEVELS || request.model.is_of_panels() => self.warnings.push(
+            Some(series) if series <= FEW_LEVELS || request.model.is_of_panels() => self.warnings.push(
                 "the data return to their sites, but nothing lasts at a site in this model, so a mean over a period looks \
                  far surer than it is; fit again, which gives each site an effect, or set `effects` to `none`"
                     .into(),

@@ -56,7 +56,7 @@ impl ShiftSums {
         let rows = sites + setup.within.as_ref().map_or(0, |within| within.rows);
         let model = setup.covariance.model();
         let of_block = |(place, &index)| {
-            Some((place, setup.effects.variances[model.block_of(index)?] / model.variance()))
+            Some((place, setup.effects.variances[setup.block_of(index)?] / model.variance()))
         };
         Some(Self {
             gap: setup.design.logs()?.gap(),

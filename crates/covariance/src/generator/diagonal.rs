@@ -26,6 +26,8 @@ pub struct StationNoise {
     pub table: Arc<Paged<[f64; 2]>>,
     /// What the noises are multiplied by.
     pub factor: f64,
+    /// What is then added to each: the variance of any effects that have [joined](crate::effects) it.
+    pub effect: f64,
 }
 
 impl StationNoise {
@@ -131,7 +133,7 @@ impl Covariance {
                 factor * self.scale.known_noise(sites, index),
             ),
             (Diagonal::Stations(noise), _, Some(station)) => {
-                (noise.factor * noise.at((sites, index), station)[0]).into()
+                Twofold::sum_of(noise.factor * noise.at((sites, index), station)[0], noise.effect)
             }
             _ => self.nuggets[sites.kind(index)].into(),
         }

@@ -143,8 +143,10 @@ impl Covariance {
 
     fn derivative_times(&self, index: usize, unit: f64) -> Self {
         let (model, kind) = (self.model, self.model.kind_of(index));
-        // Every nugget has the profile of the first.
-        let (field, place) = model.field_of(kind.map_or(index, |_| model.nuggets()[0]));
+        // Every nugget has the profile of the first. So have effects that are a noise of the stations.
+        let is_noise =
+            kind.is_some() || matches!(self.own, Diagonal::Stations(_)) && model.block_of(index) == Some(0);
+        let (field, place) = model.field_of(if is_noise { model.nuggets()[0] } else { index });
         let profile = match model.fields().nth(field) {
             Some(field) => Profile::derivative(field, place, unit),
             None => Profile::zero(model.fields().next().expect("a model has a field")),

@@ -38,6 +38,12 @@ pub enum DataError {
          the new sites near the data apart from the others"
     )]
     TooLongToDraw,
+    /// It is counted from 1.
+    #[error(
+        "new site {row} has the effect of a station of the data, which can be predicted only with up to {most} stations; \
+         predict at other sites or with other labels, and validate by whole stations or without folds"
+    )]
+    LevelOfManyStations { row: usize, most: usize },
     #[error("`{column}` has {levels} levels, and at most {most} can have a nugget each; merge some")]
     TooManyKinds { column: String, levels: usize, most: usize },
     #[error("the model has several nuggets; say which column chooses among them with `nugget_by`")]

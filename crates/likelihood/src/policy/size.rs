@@ -1,6 +1,6 @@
 //! How large a problem is, which can differ from its number of rows, and the attempts that only count that.
 
-use covariance::MAX_STATIONS;
+use covariance::{FEW_LEVELS, MAX_LEVELS, MAX_STATIONS};
 use geometry::{Census, Marks};
 use method::{Budget, PanelSize};
 use problem::Problem;
@@ -19,6 +19,8 @@ pub(crate) struct Size {
     pub fewest_stations: Option<usize>,
     /// How many levels and knots its random effects have, once they are counted.
     pub levels: usize,
+    /// Whether the levels are left out of those, since each is a station and its effect joins that station's noise.
+    pub joins_effects: bool,
     /// Its rows as a panel, once they are counted.
     pub panel: PanelSize,
     /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Attempt::counted) them.
@@ -28,7 +30,14 @@ pub(crate) struct Size {
 impl Size {
     pub fn of_rows(rows: usize) -> Self {
         let panel = PanelSize::guess(Census { rows, repeats: 0, checks_labels: true });
-        Self { stations: None, fewest_stations: None, levels: 0, panel, only_counts: false }
+        Self {
+            stations: None,
+            fewest_stations: None,
+            levels: 0,
+            joins_effects: false,
+            panel,
+            only_counts: false,
+        }
     }
 }
 
@@ -100,8 +109,14 @@ impl Attempt {
             let problem = localized.as_ref().map_or(problem, |it| &it.problem);
             super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem), &self.request.model)?;
         }
-        if self.request.model.has_indicators() {
-            next.size.levels = problem.count_effects(&self.request.model, &self.request.marks)?;
+        let Request { model, marks, predict, .. } = &self.request;
+        if model.has_indicators() {
+            let levels = model.effect_variance().map(|_| problem.count_levels(marks)).transpose()?;
+            // A station has one level, so if they are as many, each level has one station. New sites may need its indicator.
+            let most = if predict.is_some() { MAX_LEVELS } else { FEW_LEVELS };
+            next.size.joins_effects =
+                levels == next.size.stations && levels > Some(most) && !model.has_scale();
+            next.size.levels = problem.count_effects(marks, levels.is_some() && !next.size.joins_effects)?;
         }
         Ok(Some(next))
     }

@@ -1,7 +1,7 @@
 //! The most that reading and preparing a dataset take on one node. The forecasts of `likelihood` have the rest of an
 //! evaluation. These are counted from the arrays that are made, for sites on the sphere, which take most.
 
-use covariance::{MAX_KNOTS, MAX_LEVELS};
+use covariance::{FEW_LEVELS, MAX_KNOTS};
 use geometry::Marks;
 use likelihood::{Attempt, Places, Request};
 
@@ -178,11 +178,14 @@ pub fn errand(threads: usize, parameters: usize) -> u64 {
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
 fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
     let (terms, marks) = (searched_terms(options), &options.marks());
-    let may_have_effects = options.effects == Some(api::Effects::Automatic)
-        || options.model().is_ok_and(|model| model.effect_variance().is_some());
+    let levels = match options.model().is_ok_and(|model| model.effect_variance().is_some()) {
+        true => n,
+        false if options.effects == Some(api::Effects::Automatic) => n.min(FEW_LEVELS),
+        false => 0,
+    };
     // A row has nine knots for each slope.
-    let (levels, knots) = (if may_have_effects { n.min(MAX_LEVELS) } else { 0 }, 9 * n * marks.slopes.len());
-    let share_of_levels = (levels + knots).min(MAX_KNOTS) as f64 / MAX_LEVELS as f64;
+    let knots = 9 * n * marks.slopes.len();
+    let share_of_levels = (levels + knots).min(MAX_KNOTS) as f64 / FEW_LEVELS as f64;
     let (rows, threads) = (n as u64, threads.min(n.div_ceil(32)) as u64);
     let sums = VECCHIA_SUMS.min(rows * 8 * (terms as u64 + 1).pow(2));
     check(n, terms, marks)

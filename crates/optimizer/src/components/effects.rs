@@ -1,8 +1,9 @@
 //! Whether a fit has random effects, and where it looks for their variance.
 
 use api::{Code, Effects, Error, Optimize, Parameters};
-use covariance::{EFFECT_VARIANCE, MAX_LEVELS, Model, Parameter, Role, Search, Transform, too_many_sites};
+use covariance::{EFFECT_VARIANCE, FEW_LEVELS, Model, Parameter, Role, Search, Transform, too_many_sites};
 use geometry::MarkedSites;
+use likelihood::Stations;
 
 use super::{Component, SpecialCase};
 use crate::scales::Scales;
@@ -14,7 +15,7 @@ const FIRST_SHARE: f64 = 0.1;
 /// or if rounding has split their stations.
 pub fn decided(options: &Optimize, marked: &MarkedSites) -> Result<(Optimize, Option<String>), Error> {
     let is_open = options.effects == Some(Effects::Automatic) && options.model()?.effect_variance().is_none();
-    let most = if options.model()?.is_of_panels() { usize::MAX } else { MAX_LEVELS };
+    let most = if options.model()?.is_of_panels() { usize::MAX } else { FEW_LEVELS };
     let (options, warning) = match is_open.then(|| marked.series_in_panel()).flatten() {
         // The level of a lone site could not be told from the mean.
         None | Some(..=1) => (options.clone(), None),
@@ -34,6 +35,13 @@ pub fn decided(options: &Optimize, marked: &MarkedSites) -> Result<(Optimize, Op
         )
     });
     Ok((options, split.or(warning)))
+}
+
+/// Whether so many `levels` of these rows will join the noise of their stations, and so need no indicators.
+pub fn join(marked: &MarkedSites, levels: usize) -> bool {
+    let stations = || marked.first_repeats().into_iter().zip(0..).filter(|(first, row)| first == row).count();
+    let merge = marked.sites().scale_terms().is_empty() && Stations::are_few(levels, marked.sites().len());
+    levels > FEW_LEVELS && merge && stations() == levels
 }
 
 pub struct RandomEffects;

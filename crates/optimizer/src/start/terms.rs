@@ -32,6 +32,8 @@ pub struct Rows {
     pub vectors: Vec<Entries>,
     /// Empty if the model has no random effects.
     pub levels: Numbering,
+    /// The level of each row in place of those, if the levels join their stations' noise. They are then in the terms' matrices.
+    joined: Vec<u32>,
     /// Those of any slopes, in order. Their effects follow those of the levels.
     pub knots: Vec<Knot>,
     /// For a model of logarithms: the values themselves, and the row of each site among them.
@@ -62,6 +64,8 @@ pub struct Prepared {
     /// For values that are multiplied by `scale`.
     covariance: Covariance,
     scale: f64,
+    /// The variance of any effects, likewise.
+    effect: f64,
     logs: Option<Logs>,
     derivatives: Vec<Derivative>,
     /// Whether one of those is by the shift, which takes a further vector.
@@ -71,9 +75,34 @@ pub struct Prepared {
 enum Derivative {
     /// A sum of multiples of the covariance matrix and of the identity.
     Combined([f64; 2]),
-    Generated(Box<Covariance>),
+    Generated(Box<Covariance>, Shared),
     /// By this term of the scale. Each entry but the known noise is multiplied by the sum of the term at its two sites.
     Scale(usize),
+}
+
+/// What is added to the entry of any two rows with one [joined](Rows::joined) level.
+type Shared = f64;
+
+/// The rows of a term, placed.
+struct Placed {
+    sites: Sites,
+    /// The [joined](Rows::joined) level of each, if there are any.
+    levels: Vec<u32>,
+}
+
+impl Placed {
+    fn len(&self) -> usize {
+        self.sites.len()
+    }
+
+    /// The first `columns` of panel `p` of a matrix.
+    fn fill(&self, (covariance, shared): (&Covariance, Shared), p: usize, columns: &mut [Column]) {
+        covariance.panels(&self.sites, 0..self.len(), 0..columns.len())(p, columns);
+        let rows = self.levels.get(p * PANEL..).unwrap_or_default();
+        for (column, level) in columns.iter_mut().zip(&self.levels) {
+            column.iter_mut().zip(rows).filter(|it| it.1 == level).for_each(|it| *it.0 += shared);
+        }
+    }
 }
 
 /// A thread's memory for terms.
@@ -111,9 +140,12 @@ impl Rows {
         let (marked, (residual, basis)) = (marked.select(&order), design.vectors().split_at(1));
         let vectors =
             basis.iter().chain(residual).map(|all| Entries::of(order.iter().map(|&row| all[row as usize])));
+        let mut levels = if has_effects { marked.levels() } else { Numbering::default() };
+        let joins = crate::components::effects::join(&marked, levels.count);
         Self {
             vectors: vectors.collect(),
-            levels: if has_effects { marked.levels() } else { Numbering::default() },
+            joined: if joins { std::mem::take(&mut levels).of_row } else { Vec::new() },
+            levels,
             knots: marked.knots(usize::MAX),
             logs: design.logs().map(|logs| (logs.given().clone(), order)),
             marked,
@@ -131,6 +163,11 @@ impl Rows {
 
     pub fn blocks(&self) -> Blocks {
         Blocks::of(self.levels.count, &self.knots)
+    }
+
+    /// The block of their effects whose variance is the parameter at `index`, if there is one.
+    pub fn block_of(&self, model: &Model, index: usize) -> Option<usize> {
+        model.block_of(index).filter(|&block| block > 0 || self.joined.is_empty())
     }
 
     /// The places of a row's random effects among all, each with the row's loading on it.
@@ -189,6 +226,7 @@ impl Rows {
                 .iter()
                 .map(|all| Entries::of(kept.iter().map(|&site| all.at(site as usize))))
                 .collect(),
+            joined: kept.iter().filter_map(|&site| self.joined.get(site as usize).copied()).collect(),
             levels: Numbering { of_row, count: self.levels.count },
             knots: self.knots.clone(),
             logs: None,
@@ -204,22 +242,27 @@ impl Prepared {
         let scale = scale_for(model);
         let covariance = Covariance::scaled(model, scale * scale);
         let (variance, nugget) = (covariance.model().variance(), covariance.model().nugget());
-        let is_plain =
-            !model.has(Extension::Nested) && rows.marked.sites().noise().is_none() && model.kinds() == 1;
+        let has_one_noise =
+            rows.marked.sites().noise().is_none() && model.kinds() == 1 && rows.joined.is_empty();
+        let is_plain = !model.has(Extension::Nested) && has_one_noise;
         let derivative = |&index: &usize| match model.role(index) {
             Role::Nugget if model.kinds() == 1 => Derivative::Combined([0.0, 1.0]),
+            Role::Effect if rows.block_of(model, index) != model.block_of(index) => {
+                Derivative::Generated(Box::new(covariance.derivative(index)), 1.0)
+            }
             Role::Shift | Role::Effect if model.kind_of(index).is_none() => Derivative::Combined([1.0, 0.0]),
             Role::Scale(term) => Derivative::Scale(term),
             // The difference cancels if the field is faint.
             Role::Variance if is_plain && variance > 1e-3 * nugget => {
                 Derivative::Combined([1.0 / variance, -nugget / variance])
             }
-            _ => Derivative::Generated(Box::new(covariance.derivative(index))),
+            _ => Derivative::Generated(Box::new(covariance.derivative(index)), 0.0),
         };
         Some(Self {
             derivatives: parameters.iter().map(derivative).collect(),
             has_slopes: parameters.iter().any(|&index| model.role(index) == Role::Shift),
             logs: rows.logs(model).ok()?,
+            effect: covariance.model().effect_variance().unwrap_or(0.0),
             covariance,
             scale,
         })
@@ -236,9 +279,13 @@ impl Prepared {
     }
 
     /// Writes the first `columns` of panel `p` of one of those.
-    fn fill(&self, derivative: &Derivative, sites: &Sites, p: usize, columns: &mut [Column]) {
-        let covariance = if let Derivative::Generated(own) = derivative { &**own } else { &self.covariance };
-        covariance.panels(sites, 0..sites.len(), 0..columns.len())(p, columns);
+    fn fill(&self, derivative: &Derivative, placed: &Placed, p: usize, columns: &mut [Column]) {
+        let (covariance, shared) = match derivative {
+            Derivative::Generated(own, shared) => (&**own, *shared),
+            _ => (&self.covariance, 0.0),
+        };
+        placed.fill((covariance, shared), p, columns);
+        let sites = &placed.sites;
         let &Derivative::Scale(term) = derivative else { return };
         let centred = |site: usize| covariance.scale().centred(term, sites, site.min(sites.len() - 1));
         let rows: Column = std::array::from_fn(|lane| centred(p * PANEL + lane));
@@ -277,18 +324,26 @@ impl Term {
         let Ok(sites) = rows.marked.select(&self.sites).place(&first.model().metric()) else {
             return models.iter().map(|_| None).collect();
         };
+        let levels = self.sites.iter().filter_map(|&site| rows.joined.get(site as usize).copied()).collect();
+        let (sites, shares) = (Placed { sites, levels }, models.len() > 1 && rows.joined.is_empty());
         SCRATCH.with_borrow_mut(|scratch| {
-            generate(if models.len() > 1 { &mut scratch.shared } else { &mut scratch.factor }, first, &sites);
+            if shares {
+                generate(&mut scratch.shared, (first, 0.0), &sites);
+            }
             let of_model = |model: &Prepared| {
-                if models.len() > 1 {
-                    let multiple = model.covariance.model().variance() / first.model().variance();
-                    let diagonal = |index| model.covariance.diagonal_at(&sites, index);
+                let covariance = &model.covariance;
+                if shares {
+                    let multiple = covariance.model().variance() / first.model().variance();
+                    let diagonal = |index| covariance.diagonal_at(&sites.sites, index);
                     scratch.factor.fill_from(&scratch.shared, multiple, diagonal);
+                } else {
+                    generate(&mut scratch.factor, (covariance, model.effect), &sites);
                 }
                 scratch.factor.cholesky().ok()?;
-                let scale = |site| model.covariance.scale().at(sites.scale_terms(), site, 1.0);
-                let scales =
-                    Vec::from_iter((0..sites.scale_terms().first().map_or(0, |it| it.len())).map(scale));
+                let scale = |site| model.covariance.scale().at(sites.sites.scale_terms(), site, 1.0);
+                let scales = Vec::from_iter(
+                    (0..sites.sites.scale_terms().first().map_or(0, |it| it.len())).map(scale),
+                );
                 let (mut sums, mut vectors) = self.vectors(rows, model, &scales);
                 let levels = sums.vectors.iter().filter(|&&it| it < rows.effects() && !scales.is_empty());
                 let indicators = vectors[..levels.count() * scratch.factor.panels()].to_vec();
@@ -303,7 +358,7 @@ impl Term {
                     true => scratch.add_rows_of_b(&mut sums, model, &sites, &whitened),
                     false => scratch.add_gradient(&mut sums, model, &sites, &whitened),
                 }
-                scratch.unscale_indicators(&mut sums, model, &sites, (&indicators, &whitened));
+                scratch.unscale_indicators(&mut sums, model, &sites.sites, (&indicators, &whitened));
                 Some(sums)
             };
             let sums = models.iter().map(of_model).collect();
@@ -349,10 +404,8 @@ impl Term {
     }
 }
 
-fn generate(matrix: &mut Lower, covariance: &Covariance, sites: &Sites) {
-    matrix.fill(sites.len(), |p, columns| {
-        covariance.panels(sites, 0..sites.len(), 0..columns.len())(p, columns)
-    });
+fn generate(matrix: &mut Lower, entries: (&Covariance, Shared), sites: &Placed) {
+    matrix.fill(sites.len(), |p, columns| sites.fill(entries, p, columns));
 }
 
 /// From the reciprocals of a factor's diagonal, for values that were multiplied by `scale`.
@@ -461,7 +514,7 @@ impl Scratch {
     }
 
     /// Adds the derivatives and the information, a panel of each `B` at a time.
-    fn add_rows_of_b(&mut self, sums: &mut Sums, model: &Prepared, sites: &Sites, whitened: &Whitened) {
+    fn add_rows_of_b(&mut self, sums: &mut Sums, model: &Prepared, sites: &Placed, whitened: &Whitened) {
         let Self { factor, derivatives, rows: [inverse, by_nugget, all], .. } = self;
         let (count, mut products) = (model.derivatives.len(), whitened.vectors.clone());
         derivatives.resize_with(derivatives.len().max(model.generated().count()), Lower::default);
@@ -508,7 +561,7 @@ impl Scratch {
 
     /// Adds the derivatives alone. With `W` the block's rows of `inv(L)`, a trace is the inner product of `D` with `W'W`. A form
     /// is `u' D v`, where `u` is solved for from the block's part of a vector, and `v` from that and twice the neighbours' part.
-    fn add_gradient(&mut self, sums: &mut Sums, model: &Prepared, sites: &Sites, whitened: &Whitened) {
+    fn add_gradient(&mut self, sums: &mut Sums, model: &Prepared, sites: &Placed, whitened: &Whitened) {
         let Self { factor, rows: [panel, transposed, weights], .. } = self;
         let &Whitened { panels, first, ref vectors } = whitened;
         let own = panels - first;

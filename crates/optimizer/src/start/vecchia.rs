@@ -171,7 +171,7 @@ impl Vecchia {
         let (scale, logs) = (scale_for(&model), self.rows.logs(&model).map_err(api::invalid)?);
         let singular = || Error::new(Code::NotPositiveDefinite, "a block is singular");
         let variances = model.scaled(scale * scale).block_variances();
-        let of_block = |(place, &index)| Some((place, model.block_of(index)?));
+        let of_block = |(place, &index)| Some((place, self.rows.block_of(&model, index)?));
         let places = self.wanted.parameters.iter().enumerate().filter_map(of_block).collect_vec();
         let integrated = |total: Sums| match self.rows.effects() {
             0 => Some(total),

@@ -116,6 +116,8 @@ pub struct Merged {
     times: f64,
     /// What a value of 1 is in the data's units, once the matrix is scaled. It is a power of two.
     unit: f64,
+    /// The variance of each station's effect in the data's units, if that has joined its noise.
+    effect: Option<f64>,
 }
 
 impl Intact for Merged {
@@ -130,7 +132,7 @@ impl Intact for Merged {
 
 impl Merged {
     pub(super) fn new(stations: Arc<Stations>, means: Arc<AllMeans>, times: f64) -> Self {
-        Self { stations, means, times, unit: 1.0 }
+        Self { stations, means, times, unit: 1.0, effect: None }
     }
 
     /// For the matrix divided by the square of `unit`. The methods below then answer in those units.
@@ -138,9 +140,23 @@ impl Merged {
         Self { unit, ..self }
     }
 
+    /// The same, if each station has an `effect` of this variance to itself.
+    pub fn with_effect(self, effect: Option<f64>) -> Self {
+        Self { effect, ..self }
+    }
+
+    /// That variance, scaled.
+    pub fn effect(&self) -> Option<f64> {
+        self.effect.map(|variance| variance / self.unit / self.unit)
+    }
+
     /// The scaled noise of each station's mean.
     pub fn noise(&self) -> StationNoise {
-        StationNoise { table: self.means.noise.clone(), factor: self.factor() }
+        StationNoise {
+            table: self.means.noise.clone(),
+            factor: self.factor(),
+            effect: self.effect().unwrap_or(0.0),
+        }
     }
 
     /// The mean of one of the data's vectors at a station.
@@ -152,7 +168,7 @@ impl Merged {
 
     /// What those noises are like, beside a field with this `sill`.
     pub fn noise_levels(&self, sill: f64) -> NoiseLevels {
-        self.means.sums.noise.levels(sill, |noise, _| self.factor() * noise)
+        self.means.sums.noise.levels(sill, |noise, _| self.factor() * noise + self.effect().unwrap_or(0.0))
     }
 
     /// Some `stations` that lie all over a stored form, without reading their chunks. Nothing unless they are stored.

@@ -83,7 +83,9 @@ impl Lone {
             let precisions = precisions + others(row.number).map(|other| other.noise.recip()).sum::<f64>();
             let weights = weights + others(row.number).map(|other| other.weight(along)).sum::<f64>();
             let absolute = 1.0 + weights + slip * (least * precisions).sqrt();
-            let excess = mapping.sill() * absolute * absolute + slip * least;
+            let excess =
+                (mapping.sill() + mapping.setup.joined_effect().unwrap_or(0.0)) * absolute * absolute
+                    + slip * least;
             let variance_error = excess + slip * least;
             if variance_error / least < TOLERANCE / 2.0 {
                 let &Row { number, value, scale, .. } = row;
@@ -215,7 +217,8 @@ impl Survey for AllPassed {
 
 /// The place in the design and the noise of each row at one of the `sites`, which stands for this `row` or station.
 fn rows_at(setup: &Setup, sites: &Sites, site: usize, row: u32) -> Vec<(usize, f64)> {
-    let (row, noise) = (row as usize, setup.covariance.noise(sites, site).hi);
+    let (row, noise) =
+        (row as usize, (setup.covariance.noise(sites, site) - setup.joined_effect().unwrap_or(0.0)).hi);
     let Some(merged) = &setup.merged else { return vec![(row, noise)] };
     izip!(merged.stations.rows(row), merged.members(&setup.design, row))
         .map(|(&row, member)| (row as usize, noise / member.share))

@@ -114,7 +114,10 @@ impl Refit<'_> {
         }
         let Some(errors) = self.errors(&self.gram_without(stations, &own_levels), &gaps) else { return };
         for (&(row, station), [error, doubt]) in izip!(&rows, errors) {
-            let variance = self.kriged(station).variance + self.noises[row as usize] + doubt;
+            let variance = self.kriged(station).variance
+                + self.noises[row as usize]
+                + setup.joined_effect().unwrap_or(0.0)
+                + doubt;
             let unit = setup.unit() * setup.design.scale_of(row as usize);
             all.mean[row as usize] -= error * unit;
             all.variance[row as usize] = variance * unit.powi(2);
