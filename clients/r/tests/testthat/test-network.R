@@ -16,7 +16,7 @@ test_that("a network with two kinds of sensors has the dense likelihood", {
   expected <- -(nrow(panel) * log(2 * pi) + c(determinant(sigma)$modulus) + quadratic) / 2
   loglik <- cholla_likelihood(value ~ 0, panel, covariance = "network", nugget_by = ~kind)
   expect_equal(loglik(point), expected, tolerance = 1e-8)
-  expect_error(cholla_likelihood(value ~ 0, panel, covariance = "nested", nugget_by = ~kind), "does not go with")
+  expect_error(cholla_likelihood(value ~ x, panel, covariance = "network", slopes = ~x, knots = 1), "do not go with")
 })
 
 test_that("new sites need no kind, and a fold's measurements have their own nugget", {
