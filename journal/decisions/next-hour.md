@@ -75,21 +75,25 @@ On four one-core nodes, a map of 120,000 sites took 9.9 s and then 4.0 s. With i
 ## Not done
 
 - **It runs on one node,** whose threads share only the products and the regressions. So a wide gang would end a first map sooner, and the way is not taken where the fit's share is forecast to be over eight times as fast as one node. There every hour still costs a first map. The triangular solves would need a round of messages for each level.
-- An hour in which one sensor is silent is a first map. Its variances differ only near that sensor, but no bound says by how much.
+- An hour in which one sensor is [silent](#a-silent-sensor) is a first map.
 - Merged stations, random effects, replicates, times and volumes are not served.
 - A solve that fails is tried again each hour. At worst that wastes 27 products, which is about the cost of a first map.
 - It shows no progress.
 
-## Where it fails
+## Where it stalled
 
-`bench/next_hour.py cities:SITES --seed 16785`, with its default model and a grid of 200, or 500 for the largest. These are single runs of 3b2dd228, in core-seconds.
+`bench/next_hour.py cities:SITES --seed 16785` gave its solve up from 200,000 sites on, and then took 1.4 times a first map. The residual went 1,800, 310, 110, 110, 70, and stayed there.
+The inner solve stopped at 3% of its first residual. What it leaves is an error of the direction, which `Σ` magnifies by the number of sites within a range. More jitter changed nothing.
+So a step that leaves over 0.3 of the residual now makes later inner solves thirty times closer. That case then takes eight steps, and a solve that never slows keeps its bits.
 
-| Sites | The next map | The same from a factor | |
-|---|---|---|---|
-| 50,000 | 3.9 | 13.4 | 0.31 |
-| 200,000 | 61 | 43 | **1.42** |
-| 800,000 | 309 | 227 | **1.36** |
+## A silent sensor
 
-The larger two had the factor's very means, so their solves were given up. We have not found whether the steps ran out or the bound stayed too wide, nor whether a later change to the far field caused it.
-The case that gave 0.12 has eleven times the nugget, and was not run again.
-The open case is `tests/bugs/numbers/the_next_hours_map_of_cities_is_a_first_map.py`.
+It is still a first map. With 2% of 100,000 sensors silent and 250,000 cells that took 33 core-seconds, and the aim was half. These ways fall short:
+
+| | |
+|---|---|
+| keep each group's predictors, and make the factor anew | A map of only 100 cells takes 16, so the factor and its check leave no room. |
+| keep the old variances where they hardly change | They are a lower bound. But a first map uses up 0.95 of its 1%, and nearly every cell has a silent sensor among its predictors. |
+| add what the silent sensors had explained | That needs their kriging weights at every cell, with a bound: about 1 GB, and their coordinates, which are not kept. |
+
+What might do is a first map that aims at half the tolerance, with a bound on the loss from a few solves. That is a new lemma, and the cells beside a lone silent sensor would still need probes.

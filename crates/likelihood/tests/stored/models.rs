@@ -100,7 +100,10 @@ fn likelihoods_and_gradients() {
             let [own, its] = [&a, &b].map(|it| it.gradient.information[nth][nth]);
             let allowed = a.gradient.error_bound.unwrap() + b.gradient.error_bound.unwrap();
             assert!((x - y).abs() <= allowed * own.sqrt(), "{features}");
-            assert!((own / its - 1.0).abs() < 0.05, "{features}: {own} and {its}");
+            // The two forms have different probes, and a few knots leave much to those.
+            let scatter =
+                f64::from(features.contains("slopes")) * a.gradient.scatter.hypot(b.gradient.scatter);
+            assert!((own / its - 1.0).abs() < 0.05 + 4.0 * scatter, "{features}: {own} and {its}");
         }
     }
 }

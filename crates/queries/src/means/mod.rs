@@ -34,6 +34,8 @@ const BLOCKS: f64 = 100.0;
 const ROUGHER: f64 = 1e4;
 /// With more iterations a factor would be about as quick.
 const MOST_STEPS: usize = 24;
+/// A step is slow if it leaves more than this share of the residual.
+const SLOW: f64 = 0.3;
 const MOST_CHECKS: usize = 3;
 /// The levels of the hierarchy whose top cells are the far field's regions.
 const LEVELS: usize = 4;
@@ -166,7 +168,7 @@ impl<'a> System<'a> {
         if is_hopeless(count.sqrt()) {
             return Err(Unsolved::Inaccurate);
         }
-        let preconditioner = Preconditioner::new(sites, &self.setup.covariance, &self.noise);
+        let mut preconditioner = Preconditioner::new(sites, &self.setup.covariance, &self.noise);
         // Taking these off a direction in turn makes it orthogonal to the basis.
         let mut duals = in_parallel(basis.iter(), |term| preconditioner.apply(term));
         let constrained = |mut direction: Vec<f64>, duals: &[Vec<f64>]| {
@@ -178,14 +180,15 @@ impl<'a> System<'a> {
         };
         (0..duals.len())
             .for_each(|nth| duals[nth] = constrained(std::mem::take(&mut duals[nth]), &duals[..nth]));
-        let direction =
-            |residual: &[f64]| constrained(preconditioner.apply(&residual[..self.noise.len()]), &duals);
+        let direction = |by: &Preconditioner, residual: &[f64]| {
+            constrained(by.apply(&residual[..self.noise.len()]), &duals)
+        };
 
         let mut descent = Descent::from(vec![0.0; self.noise.len()], self.vectors[0].clone());
         // At the targets the residual is `-c'x`.
         descent.residual.resize(self.order.len(), 0.0);
         self.take_off_mean(&mut descent.residual);
-        let mut next = Some(direction(&descent.residual));
+        let mut next = Some(direction(&preconditioner, &descent.residual));
         // The first direction is near the solution, whose entries are at least about 1 if the model fits.
         let length = next.iter().map(|x| dot(x, x)).fold(count, f64::max).sqrt();
         if is_hopeless(length) {
@@ -195,14 +198,19 @@ impl<'a> System<'a> {
             .max(count * f64::EPSILON / BLOCKS);
         let (rough, mut steps) = (self.operator(0, ROUGHER * tolerance)?.without_weights(), 0);
         for nth in 1..=MOST_CHECKS {
-            while self.against_noise(&descent.residual) > FOR_ITERATIONS * TOLERANCE {
+            let mut left = self.against_noise(&descent.residual);
+            while left > FOR_ITERATIONS * TOLERANCE {
                 steps += 1;
                 if steps > MOST_STEPS {
                     return Err(Unsolved::Inaccurate);
                 }
-                let direction = next.take().unwrap_or_else(|| direction(&descent.residual));
+                let direction = next.take().unwrap_or_else(|| direction(&preconditioner, &descent.residual));
                 descent.step(direction, |x| Some(self.times(&rough, x)?.0)).ok_or(Unsolved::Damaged)?;
                 self.take_off_mean(&mut descent.residual);
+                let before = std::mem::replace(&mut left, self.against_noise(&descent.residual));
+                if left > SLOW * before {
+                    preconditioner.tighten();
+                }
             }
             if !descent.x.iter().all(|entry| entry.is_finite()) {
                 break;

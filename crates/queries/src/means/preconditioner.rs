@@ -23,7 +23,7 @@ pub(super) const BYTES: usize = 20 * WIDTH;
 const JITTER: f64 = 1e-11;
 /// For a very smooth field the incomplete factor breaks down. This share of the noise is then added too.
 const LARGE_JITTER: f64 = 1e-3;
-/// A solve with `Q` stops at this share of its first residual, or after so many steps.
+/// A solve with `Q` stops at this share of its first residual, or after so many steps. The share may be [lowered](Preconditioner::tighten).
 const REDUCTION: f64 = 0.03;
 const MOST_STEPS: usize = 12;
 /// A thread regresses so many sites at a time.
@@ -40,6 +40,8 @@ pub(super) struct Preconditioner {
     l: Vec<Row>,
     r: Vec<Row>,
     noise: Vec<f64>,
+    /// The share of its first residual at which a solve with `Q` stops.
+    reduction: f64,
 }
 
 impl Preconditioner {
@@ -59,7 +61,14 @@ impl Preconditioner {
         });
         let least = noise.iter().copied().fold(f64::INFINITY, f64::min);
         let noise = Vec::from_iter(order.iter().map(|&site| noise[site as usize]));
-        let mut it = Self { l: vec![[0.0; WIDTH]; order.len()], r: Vec::new(), order, columns, noise };
+        let mut it = Self {
+            l: vec![[0.0; WIDTH]; order.len()],
+            r: Vec::new(),
+            order,
+            columns,
+            noise,
+            reduction: REDUCTION,
+        };
         for share in [0.0, LARGE_JITTER] {
             let jitter = JITTER * covariance.at_squared_distance(0.0) + share * least;
             in_parallel(it.columns.chunks(RUN).zip(it.l.chunks_mut(RUN)), |(columns, l)| {
@@ -77,6 +86,12 @@ impl Preconditioner {
         it
     }
 
+    /// What a solve with `Q` leaves is an error of the result, which `Sigma` magnifies by the sites in a range. In a dense town
+    /// that can stall the iterations. This makes later solves closer.
+    pub fn tighten(&mut self) {
+        self.reduction = (self.reduction * REDUCTION).max(REDUCTION.powi(4));
+    }
+
     /// About `inv(Sigma)` times a vector.
     pub fn apply(&self, vector: &[f64]) -> Vec<f64> {
         let (mut field, _) = self.smooth(vector);
@@ -91,7 +106,7 @@ impl Preconditioner {
         let mut field = Descent::from(vec![0.0; vector.len()], scaled.collect());
         let size =
             |it: &Descent| izip!(&it.residual, &self.noise).map(|(r, noise)| r * r * noise).sum::<f64>();
-        let aim = REDUCTION * REDUCTION * size(&field);
+        let aim = self.reduction.powi(2) * size(&field);
         let times = |x: &[f64]| {
             Some(self.add_precision(x, izip!(x, &self.noise).map(|(x, noise)| x / noise).collect()))
         };
