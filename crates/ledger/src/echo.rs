@@ -26,6 +26,10 @@ pub async fn keep_testing(context: Arc<Context>) {
     let choice = rand::random::<u32>() as usize;
     loop {
         sleep(context.config.failure_timeout).await;
+        // The voters may be overloaded, which would pass for this fault.
+        if !context.backoff().is_zero() {
+            continue;
+        }
         let mut voters = context.directory.borrow().voters.clone();
         voters.retain(|&voter| voter != context.address);
         let is_muffled = !voters.is_empty()

@@ -32,6 +32,8 @@ pub(crate) struct Pulse {
     unanswered: Option<u32>,
     /// Whether all that was sent since the last answer is one [held](Self::excuse) request.
     is_excused: bool,
+    /// By how many ticks the last answer was overdue.
+    lag: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -75,11 +77,19 @@ impl Pulse {
     }
 
     pub fn heard(&mut self) {
+        if self.unanswered.is_some() {
+            self.lag = self.overdue();
+        }
         (self.since_heard, self.unanswered, self.is_excused) = (0, None, false);
     }
 
     pub fn silence(&self) -> Duration {
         TICK * self.overdue()
+    }
+
+    /// How late the last answer came.
+    pub fn lag(&self) -> Duration {
+        TICK * self.lag
     }
 
     pub fn is_in_use(&self) -> bool {

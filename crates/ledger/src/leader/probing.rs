@@ -44,12 +44,19 @@ impl Office {
             }
             tokio::select! {
                 Ok(id) = hangups.recv() => suspects.extend(self.other_members(|peer| peer.id == id)),
-                _ = ticks.tick() => {
-                    suspects.extend(self.other_members(|peer| self.detector.lock().is_late(peer.id, Instant::now())));
-                }
+                _ = ticks.tick() => suspects.extend(self.suspects_by_lateness()),
                 Some(peer) = probes.next() => drop(probed.remove(&peer)),
             }
         }
+    }
+
+    /// None if a crowd is late, as after an election. No work would be moved for that, and each probe makes every voter dial.
+    fn suspects_by_lateness(&self) -> BTreeSet<Peer> {
+        let (all, now) = (self.other_members(|_| true), Instant::now());
+        let detector = self.detector.lock();
+        let late = BTreeSet::from_iter(all.iter().copied().filter(|peer| detector.is_late(peer.id, now)));
+        let ids = || Vec::from_iter(all.iter().map(|peer| peer.id));
+        if late.len() > MOST_PROBES && detector.are_many_late(&ids(), now) { BTreeSet::new() } else { late }
     }
 
     pub(super) fn other_members(&self, is_wanted: impl Fn(&Peer) -> bool) -> BTreeSet<Peer> {
