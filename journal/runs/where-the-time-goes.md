@@ -1,3 +1,70 @@
 # Where the main job's time goes on 499 machines
 
-**The question.** What does 49cfcac6 give at full size, and what do its machines do meanwhile? One machine has no tunnels, no stalls and no slow members, and 42 have no crowded leader.
+> At 49cfcac6 a point waits 4.8 s, eight times the hardware's limit. Half of that is tasks, and a third is waiting at three barriers.
+
+**The question.** What does the program give at full size, and what do its machines do meanwhile? One machine has no tunnels, no stalls and no slow members, and 42 have no crowded leader.
+
+    bench/analysts.py --server URLS --seed 770231 --sites 800000 --warmup 60 --seconds 150 --traces FOLDER --json FILE
+    bench/phases.py FOLDER/*
+    bench/machine.py report FROM TO FILES
+
+The machines have one core of AMD EPYC (model 17, 2.6 GHz) and 4 GiB, and share their hosts with others. Traffic goes through tunnels on their own cores.
+Another set of machines can differ by a factor of two, so the 11,800 an hour that 2bd36ceb once gave cannot be held against these figures.
+
+**The limit.** The second roofline puts a warm point at 16 µs a site on a core of 94 Gflop/s. These cores have half its vector width, so we take 30 µs: an estimate.
+That is 24 core-seconds, or **0.6 s** on a twelfth of the machines, and 74,000 an hour. It counts no repeated work, no anchor and no traffic.
+
+## 49cfcac6
+
+One run of the `quick` build. None of its 498 evaluations failed. The answers were not held against another program's.
+
+| | An hour | Wait: mean | median | slowest 1% | Tasks, core-s |
+|---|---|---|---|---|---|
+| `cities` | 3,639 | 3.97 s | 3.50 | 8.7 | 76 |
+| `medium` | 1,630 | 4.39 | 4.32 | 8.9 | 93 |
+| rings | 1,536 | 4.74 | 4.51 | 8.2 | 98 |
+| the sphere | 1,229 | 6.14 | 5.65 | 14.7 | 116 |
+| `strong` | 1,040 | 6.89 | 6.39 | 18.6 | 150 |
+| **all** | **9,073** | **4.81** | 4.43 | 11.0 | 97 |
+
+The twelve first points took 12 to 19 s, on gangs of 39 to 42. The phases are means of 56 traces, in seconds from a point's start:
+
+| Phase | Half had ended | 90% | The last | A node's tasks | Its wait before them | The last tenth's work, over the mean |
+|---|---|---|---|---|---|---|
+| basis | 0.57 | 0.65 | 0.77 | 0.17 | 0.01 | 1.04 |
+| regressions | 2.21 | 2.51 | 2.80 | 1.87 | 0.06 | 1.17 |
+| probes | 2.84 | 2.86 | 2.89 | 0.05 | **0.66** | 1.10 |
+| packages | 3.35 | 3.41 | 3.51 | 0.17 | 0.25 | 1.07 |
+| products | 4.02 | 4.21 | 4.46 | 0.67 | 0.09 | **1.41** |
+| the check and the ending | 4.62 | 4.64 | 4.72 | 0.11 | 0.55 | 0.96 |
+
+| A machine's core, over the whole window | Mean | 10% to 90% of the machines |
+|---|---|---|
+| computing: the worker | 49% | 43 to 57 |
+| waiting for other nodes | 32% | 24 to 40 |
+| sending: the kernel and the tunnel, with about 2 points of the kernel's own upkeep | 10% | 8 to 11 |
+| sending: the node's own threads | 3% | 3 to 4 |
+| taken by the hypervisor | 6% | 3 to 11 |
+| on disk | 0% | |
+
+**Why the last were last.** In the regressions they had 4% more tasks, each 15% longer. In the products they had 10% fewer, each 65% longer: slower machines with dear spans, which the shares did not see.
+Only a quarter of the late nodes were late again seven points later, where chance gives a tenth. So much of the tail is a machine's passing stall. One member was excluded from a run, in the warm-up.
+
+**Why tasks are dear.** A warm point of `cities` takes 65 core-seconds. An anchor takes 115 to 135. On `medium` and the rings two points in three make their kriging weights again, for 98 against 73.
+The leader's machine was 43% busy in a profile of 15 s.
+
+## What was tried on that evidence, and lost
+
+**Two gangs on the same nodes,** so that each fills the other's waits. On 84 machines, two analysts (`cities`, `medium`) ran for 70 s each way, once:
+
+| | Mean wait | Tasks, core-s | GB |
+|---|---|---|---|
+| both on all 84 (`--width 84`) | 6.37 s | 111 | 1.9 |
+| apart, on 34 and 49 | 4.46 | 96 | 1.3 |
+
+Every later point was slower when shared. A task cannot be interrupted, so each of a point's two dozen hops can wait for a task of the other gang. The workers stayed idle for over half of the time.
+
+**The compiler's settings.** Five builds of `examples/gang` ran side by side, three times, with four points of 200,000 sites on ten nodes. Against the usual release, in processor time:
+whole-program optimization gained 1 to 3%, thin 0%, one unit of code for each crate 0 to 3%, and `target-cpu=x86-64-v3` 0 to 2%. The hot loops already choose their instructions as they run. None is worth its time in the build.
+
+An attempt to overlap gangs at full size, by two clusters on the same machines, found [a bug](../bugs/voters-drown-in-retries.md) instead.
