@@ -50,6 +50,15 @@ def test_python(run, folder):
     assert (folder / "python.png").read_bytes().startswith(b"\x89PNG")
 
 
+def test_the_readme_s_own_optimizer_reaches_the_peak(run, tmp_path):
+    path = f"{Path(BINARY).parent}{os.pathsep}{os.environ['PATH']}"
+    run(BINARY, "simulate", "--sites", "400", "--seed", "1", "--output", "sensors.csv", cwd=tmp_path)
+    assert "log-likelihood" in run("bash", "-euc", code("sh", "../README"), cwd=tmp_path, PATH=path)
+    script = code("python", "../README") + "print(model.fit().loglik + found.fun)"
+    printed = run(sys.executable, "-c", script, cwd=tmp_path, PYTHONPATH=ROOT / "clients/python/src")
+    assert abs(float(printed.split()[-1])) < 0.01
+
+
 def test_r(run, r_library, folder):
     (folder / "tutorial.R").write_text(code("r"))
     printed = run("Rscript", "tutorial.R", cwd=folder, R_LIBS=r_library)
