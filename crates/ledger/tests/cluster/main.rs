@@ -6,6 +6,7 @@ mod fences;
 mod harness;
 mod losses;
 mod objections;
+mod outages;
 mod rivals;
 mod service;
 mod small;
