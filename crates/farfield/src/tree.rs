@@ -108,7 +108,7 @@ pub(crate) struct Cluster {
     children: Option<[Id; 2]>,
 }
 
-/// Three coordinates. On the sphere the longitude is between -180 and 180, and is given again between 0 and 360.
+/// Three coordinates, and any fourth. On the sphere the longitude is between -180 and 180, and is given again between 0 and 360.
 type Point = [f64; 4];
 type Site = (Point, u32);
 /// The least and the greatest of each coordinate.
@@ -129,10 +129,7 @@ impl Outline {
 
     /// The same of a `run` of them, which is of whole regions or lies within one.
     pub fn of_run(sites: &Sites, run: Range<usize>, size: usize) -> Self {
-        assert!(
-            !run.is_empty() && !sites.has_fourth(),
-            "a tree needs some sites, and a frame has three axes"
-        );
+        assert!(!run.is_empty(), "a tree needs some sites");
         let region = |first: usize| {
             let run = first..run.end.min(first + size);
             (run.clone(), run.map(|site| [point(sites, site); 2]).reduce(union).expect("it has a site"))
@@ -252,6 +249,11 @@ impl Tree {
         self.neighbours[part].get_or_init(|| Neighbours::of(self, part))
     }
 
+    /// Nothing is interpolated in such a tree.
+    pub(crate) fn has_fourth(&self) -> bool {
+        self.all_sites().has_fourth()
+    }
+
     pub(crate) fn is_spherical(&self) -> bool {
         self.parts[0].frame.is_spherical()
     }
@@ -310,13 +312,19 @@ impl Tree {
 
     /// One with no parent and no children yet. If it `may_turn`, its frame crosses the date line where that makes it narrow.
     fn cluster(&self, sites: Range<usize>, corners @ [low, high]: Corners, may_turn: bool) -> Cluster {
-        let is_turned = may_turn && high[0] - low[0] > 180.0 && high[3] - low[3] < WIDEST_TURNED;
+        let is_turned =
+            may_turn && !self.has_fourth() && high[0] - low[0] > 180.0 && high[3] - low[3] < WIDEST_TURNED;
         let mut corners = corners.map(|[x, y, z, turned]| [if is_turned { turned } else { x }, y, z]);
         if high[2] - low[2] >= FILLING * (self.layer[1] - self.layer[0]) {
             [corners[0][2], corners[1][2]] = self.layer;
         }
         let frame = Frame::of(corners.into_iter(), self.all_sites().degrees().is_some())
             .widened(if is_turned { [TURNING_ERROR, 0.0, 0.0] } else { self.margins });
+        let frame = frame.with_fourth(if self.has_fourth() {
+            [low[3].next_down(), high[3].next_up()]
+        } else {
+            [0.0; 2]
+        });
         Cluster { sites, frame, is_turned, nests: true, parent: None, children: None }
     }
 
@@ -334,8 +342,10 @@ impl Tree {
         let before: Vec<_> = corners.iter().scan(corners[0], grow).collect();
         let after: Vec<_> = corners.iter().rev().scan(corners[count - 1], grow).collect();
         let spread = |growing: &[Corners], regions: usize| {
-            let sides = self.cluster(0..0, growing[regions - 1], true).frame.half_sides();
-            regions as f64 * sides.iter().map(|side| side * side).sum::<f64>()
+            let frame = self.cluster(0..0, growing[regions - 1], true).frame;
+            regions as f64
+                * (frame.half_sides().iter().map(|side| side * side).sum::<f64>()
+                    + frame.half_of_fourth().powi(2))
         };
         let cuts = (count.div_ceil(4)..=count - count.div_ceil(4))
             .map(|cut| (spread(&before, cut) + spread(&after, count - cut), cut));
@@ -406,6 +416,7 @@ impl Index<Id> for Tree {
 fn point(sites: &Sites, site: usize) -> Point {
     let [x, y, z] = coordinates(sites, site);
     match x {
+        _ if sites.has_fourth() => [x, y, z, sites.placed(site)[3].hi],
         _ if sites.degrees().is_none() => [x, y, z, x],
         ..0.0 => [x, y, z, x + 360.0],
         // This subtraction is exact.
@@ -427,6 +438,8 @@ fn cut_at_middle(sites: &mut [Site], frame: &Frame, is_turned: bool) -> usize {
     let axis = (0..3).fold(0, |longest, axis| if sides[axis] > sides[longest] { axis } else { longest });
     if sites.len() <= LEAF {
         0
+    } else if frame.half_of_fourth() > sides[axis] {
+        itertools::partition(sites, |site| frame.is_before_middle_of_fourth(site.0[3]))
     } else {
         itertools::partition(sites, |&([x, y, z, turned], _)| {
             frame.is_before_centre([if is_turned { turned } else { x }, y, z], axis)

@@ -146,7 +146,7 @@ impl Treecode {
         Self::of(vec![Half::whole(sites.len())], sites, covariance)
     }
 
-    /// For sites with at most three coordinates, whose roots lie in these frames. It reads none of the sites yet.
+    /// For sites whose roots lie in these frames. It reads none of the sites yet.
     pub fn with_roots(
         sites: Arc<Sites>,
         covariance: Arc<Covariance>,
@@ -157,7 +157,8 @@ impl Treecode {
         };
         let treecode = Self::of(roots.iter().enumerate().map(root).collect(), sites, covariance);
         for (root, (_, frame)) in treecode.roots.iter().zip(roots) {
-            _ = treecode.boxes[root.index].set(Grid::framed(*frame, root.count()).into());
+            let count = if treecode.sites.has_fourth() { 0 } else { root.count() };
+            _ = treecode.boxes[root.index].set(Grid::framed(*frame, count).into());
         }
         treecode
     }
@@ -252,9 +253,7 @@ impl Treecode {
     }
 
     fn walk<'a>(&'a self, accuracy: Accuracy, targets: &'a Sites) -> Walk<'a> {
-        // A frame has only three axes.
-        let bound = self.bound.as_ref().filter(|_| !self.sites.has_fourth() && !targets.has_fourth());
-        Walk { treecode: self, bound, accuracy, targets }
+        Walk { treecode: self, bound: self.bound.as_ref(), accuracy, targets }
     }
 }
 
@@ -288,7 +287,8 @@ impl Walk<'_> {
         let is_direct = grid.orders.or(target.orders).is_none();
         let error = match bound {
             _ if is_direct && source.count() <= LEAF => 0.0,
-            Some(bound) if !is_direct && gap > 0.0 => {
+            // A root has nodes along three axes, whatever new sites it meets.
+            Some(bound) if !is_direct && gap > 0.0 && !self.targets.has_fourth() => {
                 bound.error([(&grid.frame, grid.orders), (&target.frame, target.orders)])
             }
             _ => f64::INFINITY,

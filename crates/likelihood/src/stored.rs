@@ -28,7 +28,7 @@ pub static KINDS: LazyLock<Kinds> = LazyLock::new(|| {
 });
 
 impl Attempt {
-    /// Whether the attempt runs on the stored form of a dataset of `n` rows. It does not for a model in time or with a local term, for the whole
+    /// Whether the attempt runs on the stored form of a dataset of `n` rows. It does not for a panel or a model with a local term, for the whole
     /// factor, the product by every entry or draws, which read all the sites on every node, or to leave out whole sites.
     /// Nor does it if the stations are few, as they are if each has a random effect.
     pub fn suits_stored_form(&self, n: usize) -> bool {
@@ -43,7 +43,7 @@ impl Attempt {
             && !self.seeks_variances()
             && self.has_hierarchy()
             && request.product != Some(Product::EveryEntry)
-            && !model.has_time()
+            && !model.is_of_panels()
             && model.local_term().is_none()
             && (model.kinds() == 1 || request.marks.nugget_by.is_some())
             && model.effect_variance().is_some() == request.marks.effects.is_some()

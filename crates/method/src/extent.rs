@@ -7,6 +7,10 @@ const FLAT: f64 = 0.5;
 /// The same for a thin layer.
 const THIN: f64 = 0.1;
 
+/// Sites with times are no layer if it would be more than this many spacings thick, where a spacing is that of all the sites seen from
+/// above. Kriging weights then gain nothing (`journal/decisions/space-and-time.md`).
+const THICKEST_IN_TIME: f64 = 16.0;
+
 /// How far the sites fill space.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extent {
@@ -34,9 +38,17 @@ impl Extent {
         let thinnest = (0..3).min_by(|&a, &b| sides[a].total_cmp(&sides[b])).filter(|_| !sites.has_fourth());
         let across = thinnest.unwrap_or(2);
         let is_within = |share: f64| sides.iter().filter(|&&side| sides[across] <= share * side).count() >= 2;
-        match is_within(FLAT) && !sites.is_stacked() {
+        let area = sides[(across + 1) % 3] * sides[(across + 2) % 3];
+        let is_thick =
+            sites.are_timed() && sides[across] > THICKEST_IN_TIME * (area / sites.len() as f64).sqrt();
+        match is_within(FLAT) && !sites.is_stacked() && !is_thick {
             true => Self::Layer { across, is_thin: is_within(THIN) },
             false => Self::Cloud,
         }
+    }
+
+    /// Whether the sites have times, and fill a solid in space and time.
+    pub fn is_solid_in_time(sites: &Sites) -> bool {
+        sites.are_timed() && Self::of(sites) == Self::Cloud
     }
 }

@@ -26,6 +26,8 @@ pub struct Difficulty {
     pub is_in_space: bool,
     /// Whether they fill a solid, as sites in space and time often do.
     pub is_cloud: bool,
+    /// Whether that solid is one of space and time.
+    pub is_in_time: bool,
     /// How many probes its pilot asks for, if one has run.
     pub probes: Option<usize>,
 }
@@ -34,6 +36,19 @@ impl Difficulty {
     /// The most levels that regressions may have.
     pub const LEVELS: usize = 7;
     /// That of the benchmark cases, which admission assumes.
-    pub const USUAL: Self =
-        Self { sizes: [1.0; Self::LEVELS], is_in_space: false, is_cloud: false, probes: None };
+    pub const USUAL: Self = Self {
+        sizes: [1.0; Self::LEVELS],
+        is_in_space: false,
+        is_cloud: false,
+        is_in_time: false,
+        probes: None,
+    };
+    /// What admission assumes in its place for a large dataset in space and time.
+    pub const IN_TIME: Self = Self {
+        sizes: [1.4; Self::LEVELS],
+        is_in_space: true,
+        is_cloud: true,
+        is_in_time: true,
+        probes: None,
+    };
 }

@@ -29,8 +29,10 @@ pub(super) fn measure(
     let (is_in_space, probes) = (basis.order.sites.parts_used() > 2, Some(setup.probes.count));
     let is_stack_of_planes = basis.order.sites.is_stacked() && !setup.covariance.model().has_time();
     let is_cloud = Extent::of(&basis.order.sites) == Extent::Cloud && !is_stack_of_planes;
-    let mut difficulty = Difficulty { is_in_space, is_cloud, probes, ..Difficulty::USUAL };
+    let mut difficulty =
+        Difficulty { is_in_space, is_cloud, is_in_time: basis.is_solid_in_time, probes, ..Difficulty::USUAL };
     let (mut workspace, mut unexplained) = (Workspace::default(), 0.0);
+    workspace.suit(basis.is_solid_in_time && shape.n >= geometry::stored::FEWEST_STORED);
     for level in 0..shape.levels.min(LEVELS) {
         let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
         let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
@@ -54,7 +56,7 @@ pub(super) fn measure(
 /// That of an attempt that [insists](method::Job::insists), if its blocks take most of the predictors that they may.
 pub(super) fn utmost() -> Difficulty {
     let size = 0.75 * (MOST_PREDICTORS[1] * QUAD) as f64 / USUAL_ORDER;
-    Difficulty { sizes: [size; _], is_in_space: true, is_cloud: true, probes: None }
+    Difficulty { sizes: [size; _], is_in_space: true, is_cloud: true, ..Difficulty::USUAL }
 }
 
 /// Whether most of a few blocks of the finest level stay far over their budget with all the predictors that they may

@@ -18,6 +18,11 @@ const REGRESSING: f64 = 2.9e6;
 const EXPANDING: f64 = 2.0e6;
 /// All the arithmetic takes this many times as long if the sites are not in a plane.
 const IN_SPACE: f64 = 1.2;
+/// The same in a solid in time, where most of a regression's time goes on candidates.
+const IN_TIME: f64 = 2.0;
+/// The entries within a few dozen ranges of a site take this many flops there, for the near pairs and the product, if the dataset has
+/// the second number of sites. That goes with the root of the sites, until with the third number its edges cease to matter.
+const WITHIN_REACH: [f64; 3] = [7e6, 200e3, 800e3];
 /// Each derivative that is generated adds this share to the time.
 const DERIVING: f64 = 0.5;
 /// A node's *halo* is what it reads round its own sites. For one with `m` sites, that is as much as this many times the
@@ -172,7 +177,7 @@ fn seconds(
     shape: &Shape,
     machine: Machine,
     vectors: usize,
-    Difficulty { sizes, is_in_space, .. }: Difficulty,
+    Difficulty { sizes, is_in_space, is_in_time, .. }: Difficulty,
     product: &ProductCost,
 ) -> f64 {
     let (Machine { threads, flops, network }, nodes) = (machine, shape.nodes as f64);
@@ -185,9 +190,18 @@ fn seconds(
         patches.div_ceil(workers) as f64 * variables * (REGRESSING * size.powf(POWER) + expanding)
     };
     let (regressions, doublings) = ((0..shape.levels).map(regressing).sum::<f64>(), nodes.log2());
+    let [entries, usual, most] = WITHIN_REACH;
+    let entries = if is_in_time { entries * (n.min(most) / usual).sqrt() * n / workers as f64 } else { 0.0 };
+    let dearer = if is_in_time {
+        IN_TIME
+    } else if is_in_space {
+        IN_SPACE
+    } else {
+        1.0
+    };
     (regressions * (1.0 + HALO_WORK * halos(shape)) * (1.0 + UNEVENNESS * doublings * doublings)
-        + product.flops * (1.0 + STRAGGLING * doublings))
-        * if is_in_space { IN_SPACE } else { 1.0 }
+        + (product.flops + entries) * (1.0 + STRAGGLING * doublings))
+        * dearer
         / flops
         + (bytes_moved(shape, vectors, product) / nodes + WAITING_BYTES * doublings) / network
         + NOTE_SECONDS * (nodes - 1.0)

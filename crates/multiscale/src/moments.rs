@@ -129,7 +129,8 @@ impl Survey for AllShapes {
             pieces => Shapes::of(form.boxes.chunks(pieces).map(joined)),
         };
         Expansion::of_shapes(
-            (1..=form.levels).map(of_level),
+            // Among four coordinates only the first moment is read.
+            (1..=form.levels).filter(|_| !form.padded_sites().has_fourth()).map(of_level),
             joined(&form.boxes).diagonal(),
             Surface::of(&form.padded_sites()),
         )

@@ -86,7 +86,7 @@ impl Survey for AllScales {
     const LIFE: Life = Life::Run;
 
     fn of_piece(&self, form: &Form, run: Range<usize>) -> Totals {
-        let grains = Hierarchy::grains(&form.points(run.clone()), 0);
+        let grains = form.finest_grains(run.clone());
         let grain = |block: usize| grains.get(block - run.start / BLOCK).copied().unwrap_or(f64::INFINITY);
         self.0.with_setup(form, |setup, order| {
             Totals::of(&rule(setup)(order, form.with_padding(run.clone()), &grain))

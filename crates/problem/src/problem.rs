@@ -79,7 +79,7 @@ impl Curve {
 
     /// Of the hierarchy whose order it is. A stored form has no other.
     fn levels(sites: &Sites) -> Option<usize> {
-        (sites.len() >= FEWEST_STORED && sites.are_on_surfaces())
+        (sites.len() >= FEWEST_STORED && (sites.are_on_surfaces() || sites.are_timed()))
             .then(|| Hierarchy::usual_levels(sites.len()))
     }
 }

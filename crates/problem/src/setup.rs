@@ -79,6 +79,8 @@ pub struct Setup {
     pub guess: Option<Guess>,
     /// Only if the attempt was tuned by an earlier evaluation.
     pub aims: Option<Aims>,
+    /// The effective rank that `F^2` is taken to have, if it is not [the usual one](rank).
+    pub rank: Option<f64>,
     /// Whether the regressions choose their predictors, or take those that a fit has kept.
     pub predictors: Source,
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
@@ -156,6 +158,7 @@ impl Setup {
             has_unlike_kernels: false,
             guess: None,
             aims: None,
+            rank: None,
             predictors: Source::Chosen,
             deflated: 0,
             seed,
@@ -202,7 +205,12 @@ impl Setup {
 
     /// The error that such a budget stands for.
     fn allowed_by(&self, n: usize, budget: f64) -> f64 {
-        budget * self.probes.second_order() / 2.0 / rank(n as f64).sqrt()
+        budget * self.probes.second_order() / 2.0 / self.rank_on(n).sqrt()
+    }
+
+    /// The effective rank that `F^2` is taken to have on `n` sites.
+    pub fn rank_on(&self, n: usize) -> f64 {
+        self.rank.unwrap_or(rank(n as f64))
     }
 
     /// Makes the probes and the samples depend on `salt` too.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use geometry::Sites;
 use itertools::izip;
-use tile::{Aligned, PANEL, vectorized};
+use tile::{Aligned, PANEL, Twofold, vectorized};
 
 use super::Covariance;
 use super::directed::Directed;
@@ -26,17 +26,16 @@ impl Covariance {
             #[inline(always)]
             || {
                 let rows = row_sites.placed_panel(rows.start..rows.end.min(rows.start + PANEL));
+                let Some(directed) = &self.directed else {
+                    write_squares(&rows, col_sites, first, panel);
+                    return self.evaluator.at_squares(self, panel);
+                };
                 for (block, first) in panel.chunks_mut(PANEL).zip((first..).step_by(PANEL)) {
-                    let columns = col_sites.placed_panel(first..first + block.len());
-                    match &self.directed {
-                        None => {
-                            for (nth, column) in block.iter_mut().enumerate() {
-                                *column = squares(&rows, &columns, nth, |_, _| {});
-                            }
-                            self.evaluator.at_squares(self, block);
-                        }
-                        Some(directed) => self.with_directed(directed, [&rows, &columns], block),
-                    }
+                    self.with_directed(
+                        directed,
+                        [&rows, &col_sites.placed_panel(first..first + block.len())],
+                        block,
+                    );
                 }
             },
         );
@@ -66,6 +65,35 @@ impl Covariance {
         {
             *entry = rest + *entry * share;
         }
+    }
+}
+
+/// Writes the [`squares`] for the columns from `first` on, which are read where they lie.
+#[inline(always)]
+fn write_squares([his, los]: &Placed, sites: &Sites, first: usize, panel: &mut [Column]) {
+    let (count, columns) = (panel.len(), first..first + panel.len());
+    let (parts, fourth) = (sites.parts_in(columns.clone()), sites.fourth_in(columns));
+    let parts = [
+        &parts[0][..count],
+        &parts[1][..count],
+        &parts[2][..count],
+        &parts[3][..count],
+        &parts[4][..count],
+        &parts[5][..count],
+    ];
+    for (nth, column) in panel.iter_mut().enumerate() {
+        let Twofold { hi, lo } = fourth.get(nth).copied().unwrap_or_default();
+        let its = [
+            [parts[0][nth], parts[1][nth], parts[2][nth], hi],
+            [parts[3][nth], parts[4][nth], parts[5][nth], lo],
+        ];
+        for (lane, square) in column.iter_mut().enumerate() {
+            let gap = |axis: usize| (his[axis][lane] - its[0][axis]) + (los[axis][lane] - its[1][axis]);
+            let (x, y, z, w) = (gap(0), gap(1), gap(2), gap(3));
+            *square = w.mul_add(w, z.mul_add(z, y.mul_add(y, x * x)));
+        }
+        // Or the compiler would make vectors across the columns, which it would have to gather.
+        std::hint::black_box(());
     }
 }
 

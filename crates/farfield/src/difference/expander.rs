@@ -75,6 +75,11 @@ pub struct Checksum {
 pub struct Plan(Way);
 
 impl Plan {
+    /// Whether all the covariances are taken as one value, as they are if they are negligible.
+    pub fn is_constant(&self) -> bool {
+        matches!(self.0, Way::Constant { .. })
+    }
+
     /// The tolerance of its series, if it has one.
     pub fn of_series(&self) -> Option<f64> {
         if let Way::Series(tolerance) = self.0 { Some(tolerance) } else { None }
@@ -157,9 +162,14 @@ impl Expander {
         let length = |vector: [f64; 3]| tile::dot(&vector, &vector).sqrt();
         let (gap, radius) = (length(apart) * (1.0 - 2.0 * f64::EPSILON), length(half));
         let (tolerance, is_precise) = self.tolerance(aim, tile::dot(&centre, &centre));
-        let largest = self.bound.largest(gap);
+        let fourth = a.gap_in_fourth(b);
+        let largest = self
+            .bound
+            .largest(fourth.map_or(gap, |fourth| length([gap, fourth, 0.0]) * (1.0 - 2.0 * f64::EPSILON)));
         if largest <= tolerance {
             return Some(Plan(Way::Constant { value: -self.sill, error: largest }));
+        } else if fourth.is_some() {
+            return None;
         } else if centre == [0.0; 3] && half == [0.0; 3] {
             let value = self.covariance.at_squared_distance(0.0);
             return Some(Plan(Way::Constant { value, error: self.value_error(value.abs()) }));

@@ -24,6 +24,8 @@ pub struct Frame {
     half: [f64; 3],
     /// On the sphere, the radii of the smallest and the largest circle of latitude that it meets.
     circles: Option<[f64; 2]>,
+    /// The least and the greatest [fourth coordinate](Sites::fourth_between). It counts in distances, and has no nodes.
+    fourth: [f64; 2],
 }
 
 /// One side of a frame, as the error bound sees it from another frame.
@@ -190,7 +192,9 @@ impl Frame {
     pub fn around(sites: &Sites, range: Range<usize>) -> Self {
         let is_spherical = sites.degrees().is_some();
         let points = || range.clone().map(|index| coordinates(sites, index));
-        let plain = Self::of(points(), is_spherical).widened(margins(sites, range.clone()));
+        let plain = Self::of(points(), is_spherical)
+            .widened(margins(sites, range.clone()))
+            .with_fourth(sites.fourth_between(range.clone()));
         if !is_spherical || plain.half[0] <= 90.0 {
             return plain;
         }
@@ -213,7 +217,22 @@ impl Frame {
         let half = [0, 1, 2].map(|axis| (high[axis] - centre[axis]).max(centre[axis] - low[axis]));
         let (poleward, equatorward) = (low[1].abs().max(high[1].abs()), 0f64.clamp(low[1], high[1]));
         let circles = is_spherical.then(|| [poleward, equatorward].map(|lat| EARTH_RADIUS_KM * cosine(lat)));
-        Self { centre, half, circles }
+        Self { centre, half, circles, fourth: [0.0; 2] }
+    }
+
+    /// The same for sites whose fourth coordinates lie between these.
+    pub(crate) fn with_fourth(self, fourth: [f64; 2]) -> Self {
+        Self { fourth, ..self }
+    }
+
+    /// Half of how far its sites reach along the fourth axis.
+    pub fn half_of_fourth(&self) -> f64 {
+        self.fourth[1] / 2.0 - self.fourth[0] / 2.0
+    }
+
+    /// Whether a fourth coordinate is in the lower half of that.
+    pub(crate) fn is_before_middle_of_fourth(&self, fourth: f64) -> bool {
+        fourth < self.fourth[0].midpoint(self.fourth[1])
     }
 
     /// With so much more on each side.
@@ -268,7 +287,11 @@ impl Frame {
                 let chord = |axis| 2.0 * libm::sin(apart(axis).to_radians() / 2.0);
                 own * its * chord(0).powi(2) + (EARTH_RADIUS_KM * chord(1)).powi(2)
             }
-            _ => apart(0).powi(2) + apart(1).powi(2) + apart(2).powi(2),
+            _ => {
+                let fourth =
+                    (self.fourth[0] - other.fourth[1]).max(other.fourth[0] - self.fourth[1]).max(0.0);
+                apart(0).powi(2) + apart(1).powi(2) + apart(2).powi(2) + fourth.powi(2)
+            }
         };
         square.sqrt() * (1.0 - SLACK)
     }
@@ -298,7 +321,8 @@ impl Frame {
             (sides, Some(_)) => sides.iter().sum(),
         };
         let most = self.circles.map_or(f64::INFINITY, |_| 2.0 * EARTH_RADIUS_KM);
-        1.001 * most.min(centre(self).gap(&centre(other)) + radius(self) + radius(other))
+        let fourth = (self.fourth[1] - other.fourth[0]).max(other.fourth[1] - self.fourth[0]);
+        1.001 * most.min(centre(self).gap(&centre(other)) + radius(self) + radius(other) + fourth)
     }
 
     /// The interpolation nodes.

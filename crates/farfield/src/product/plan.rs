@@ -85,7 +85,7 @@ impl Pair {
 /// Powers, unless hardly a pair would have a table. On the sphere a table has three variables, and few vectors do not repay it.
 pub(super) fn basis(tree: &Tree, kernels: &[Kernel], tolerance: f64, vectors: usize) -> Basis {
     let is_precise = kernels.iter().all(Kernel::is_precise);
-    let is_repaid = vectors > FEW || !tree.is_spherical();
+    let is_repaid = (vectors > FEW || !tree.is_spherical()) && !tree.has_fourth();
     if is_repaid && (is_precise || tolerance > FINEST_IN_DOUBLE) { Basis::Powers } else { Basis::Chebyshev }
 }
 
@@ -251,7 +251,7 @@ impl Planner<'_> {
             || 2.0 * longest(frames[0]) < longest(frames[1])
             || size > 3 * self.size(other)
             || self.are_apart(clusters);
-        is_suited && {
+        is_suited && !self.tree.has_fourth() && {
             let gap = self.gap(clusters);
             gap > NEAREST * self.caution(own) * longest(frames[0])
                 && self.operator.bound.guess_rank(frames, gap, self.entry_tolerance(clusters)) < size

@@ -19,6 +19,8 @@ use crate::tree::Id;
 const REMADE: usize = 192;
 /// The most bytes of tables, and of values, that wait for their second part, for each of a node's sites.
 const HANDED_OVER: usize = 256;
+/// The same for the values in space and time, where a site is in hundreds of blocks of entries.
+const HANDED_OVER_IN_TIME: usize = 1_536;
 
 /// A region's product by the pairs within it.
 pub struct Begun {
@@ -56,7 +58,8 @@ impl Operator {
             return packing;
         }
         self.tables.widen(HANDED_OVER * tree.run(part).len());
-        self.passing(vectors).values.widen(HANDED_OVER * tree.run(part).len());
+        let for_values = if tree.all_sites().are_timed() { HANDED_OVER_IN_TIME } else { HANDED_OVER };
+        self.passing(vectors).values.widen(for_values * tree.run(part).len());
         self.passing(vectors).remade.widen(self.width * size_of::<f64>() * tree.run(part).len());
         let sides = self.sides(part, |_| true).collect_vec();
         // A half gets the degrees of the cluster round it, so that an export may send it in place of that.

@@ -57,11 +57,12 @@ fn are_far(tree: &Tree, parts: [usize; 2]) -> bool {
         part < tree.regions() || *nests && is_dense && frame.half_angle() <= WIDEST_HALF
     };
     parts[0] >= tree.regions()
+        && !tree.has_fourth()
         && parts.into_iter().all(may_be_whole)
         && tree.frame(parts[0]).separation(&tree.frame(parts[1])) > UNIONS_APART
 }
 
 /// Half of its longest side.
 pub(crate) fn longest(frame: &Frame) -> f64 {
-    frame.half_sides().into_iter().fold(0.0, f64::max)
+    frame.half_sides().into_iter().fold(frame.half_of_fourth(), f64::max)
 }

@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use tile::Twofold;
 
 use super::separation::{largest, relative_separation, separation};
+use super::spread::Period;
 use super::{MarkedSites, Marks};
-use crate::sites::Stack;
 use crate::sites::sphere::sin_cos;
+use crate::sites::{Placing, Shell, Stack};
 use crate::{Blur, DataError, EARTH_RADIUS_KM, Sites};
 
 /// Two rotations and a stretch move a coordinate by less than this share of the largest. They take about twenty
@@ -53,16 +54,19 @@ pub(super) struct Extent {
     separation: [f64; 2],
     /// Nor are two sites nearer than this share of the further one's distance from the origin. Zero if that is not known.
     relative_separation: f64,
-    /// Only if the rows are not at hand: their [smallest coordinate](Sites::smallest_coordinate).
-    smallest: Option<f64>,
+    /// Only if the rows are not at hand: their [smallest coordinate](Sites::smallest_coordinate), and likewise their smallest time.
+    smallest: Option<[f64; 2]>,
+    /// Their first time and their last.
+    period: [f64; 2],
 }
 
 impl Extent {
     /// Of several sets of rows together.
     pub fn of(sites: &[&Sites], times: &[Option<&[f64]>]) -> Self {
         let points = || sites.iter().flat_map(|sites| (0..sites.len()).map(|site| sites.precise_point(site)));
-        let times = times.iter().flatten().copied().flatten().map(|&time| [Twofold::from(time)]);
-        let times = Vec::from_iter(times);
+        let period = Period::of(times.iter().flatten().copied().flatten().copied()).ends;
+        let times =
+            Vec::from_iter(times.iter().flatten().copied().flatten().map(|&time| [Twofold::from(time)]));
         let (size, apart) = (largest(points()), separation(points().collect()));
         Self {
             largest: [size, largest(times.iter().copied())],
@@ -73,34 +77,42 @@ impl Extent {
                 0.0
             },
             smallest: None,
+            period,
         }
     }
 
-    /// Of rows without times that are not at hand.
-    pub fn of_unseen(largest: f64, smallest: f64, separation: f64) -> Self {
+    /// Of rows that are not at hand. The `separation` in time need hold only for rows at one site.
+    pub fn of_unseen(largest: f64, smallest: f64, period: Period, separation: [f64; 2]) -> Self {
         Self {
-            largest: [largest, 0.0],
-            separation: [separation, f64::INFINITY],
+            largest: [largest, period.largest()],
+            separation,
             relative_separation: 0.0,
-            smallest: Some(smallest),
+            smallest: Some([smallest, period.smallest]),
+            period: period.ends,
         }
     }
 
-    /// Of such rows together with `new` sites. Nothing if the rows are at hand.
+    /// Of such rows together with `new` sites, which may have `times`. Nothing if the rows are at hand.
     ///
     /// A row and a new site that differ do so in some coordinate. If the row's is zero, or a whole turn, they differ by at least the
-    /// new site's. Otherwise they differ by at least half a unit in the last place of the row's.
-    pub fn with_new(&self, new: &Sites) -> Option<Self> {
-        let mut apart = (self.smallest? * f64::EPSILON / 4.0).min(new.smallest_coordinate());
+    /// new site's. Otherwise they differ by at least half a unit in the last place of the row's. The same goes for their times.
+    pub fn with_new(&self, new: &Sites, times: Option<&[f64]>) -> Option<Self> {
+        let [in_space, in_time] = self.smallest?.map(|smallest| smallest * f64::EPSILON / 4.0);
+        let in_time = in_time.min(Period::of(times.into_iter().flatten().copied()).smallest);
+        let mut apart = in_space.min(new.smallest_coordinate());
         if let Some(degrees) = new.degrees() {
             // Longitudes may differ by a turn and a unit in the last place of the new site's. Those of a pole do not count.
             let circles = degrees.iter().map(|it| 1.0 - it[1].abs() / 90.0).filter(|&radius| radius > 0.0);
             let degrees = apart.min(new.smallest_coordinate().max(f64::EPSILON) * f64::EPSILON / 4.0);
             apart = EARTH_RADIUS_KM * degrees / 180.0 * circles.fold(1.0, f64::min);
         }
-        let own = Self::of(&[new], &[]);
-        let separation = self.separation[0].min(own.separation[0]).min(apart);
-        Some(Self::of_unseen(self.largest[0].max(own.largest[0]), 0.0, separation))
+        let (own, apart) = (Self::of(&[new], &[times]), [apart, in_time]);
+        Some(Self {
+            largest: [0, 1].map(|nth| self.largest[nth].max(own.largest[nth])),
+            separation: [0, 1].map(|nth| self.separation[nth].min(own.separation[nth]).min(apart[nth])),
+            smallest: Some([0.0; 2]),
+            ..*self
+        })
     }
 
     /// The metric takes no row further from the origin.
@@ -177,10 +189,14 @@ impl MarkedSites {
             least.max(f64::from(is_in_proportion) * extent.relative_separation * size * metric.ratio());
         // Each of two points is moved so along each of four axes.
         let blur = Blur { error: 4.0 * moved, least };
-        let is_from_surface = self.sites.are_on_surfaces() && self.times.is_none();
-        let placed = Sites::from_placed(points.into_iter(), blur).once_placed((blur, stack), is_from_surface);
+
         let is_shell = self.sites.degrees().is_some() && self.times().is_some() && stack.is_none();
-        let placed = if is_shell { placed.in_shell() } else { placed };
+        let shell = is_shell.then(|| {
+            Shell::round(self.schema.extent.period.map(|time| (metric.distance_per_time() * time).hi))
+        });
+        let placing = Placing { blur, stack, is_timed: self.times.is_some(), shell };
+        let placed =
+            Sites::from_placed(points.into_iter(), blur).once_placed(placing, self.sites.are_on_surfaces());
         Ok(placed.with_noise_of(&self.sites))
     }
 

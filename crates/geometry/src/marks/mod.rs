@@ -184,7 +184,7 @@ impl MarkedSites {
             joint_extent: self
                 .schema
                 .extent
-                .with_new(&sites)
+                .with_new(&sites, times)
                 .or_else(|| Some(Extent::of(&[&self.sites, &sites], &[self.times(), times]))),
             times: times.map(|times| times.to_vec().into()),
             schema: self.schema.clone(),

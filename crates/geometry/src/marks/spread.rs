@@ -19,10 +19,40 @@ pub(crate) struct Spread {
     largest: f64,
     /// See [`Sites::smallest_coordinate`].
     smallest: f64,
+    /// Only if the rows have times.
+    period: Option<Period>,
+}
+
+/// What placing a row takes from the times of all the rows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Period {
+    /// The first and the last.
+    pub ends: [f64; 2],
+    /// The least size of one that is not zero.
+    pub smallest: f64,
+}
+
+impl Period {
+    pub fn of(times: impl Iterator<Item = f64>) -> Self {
+        let of_one =
+            |time: f64| Self { ends: [time; 2], smallest: if time == 0.0 { f64::MAX } else { time.abs() } };
+        times.map(of_one).reduce(Self::joined).unwrap_or(of_one(0.0))
+    }
+
+    pub fn largest(&self) -> f64 {
+        self.ends[0].abs().max(self.ends[1].abs())
+    }
+
+    fn joined(self, other: Self) -> Self {
+        Self {
+            ends: [self.ends[0].min(other.ends[0]), self.ends[1].max(other.ends[1])],
+            smallest: self.smallest.min(other.smallest),
+        }
+    }
 }
 
 impl Spread {
-    pub fn of(sites: &Sites) -> Self {
+    pub fn of(sites: &Sites, times: Option<Vec<f64>>) -> Self {
         let directions = sites.degrees().map(|_| {
             let mut sum = Directions::default();
             sum.add(sites);
@@ -34,6 +64,7 @@ impl Spread {
             has_height: sites.parts_used() > 2,
             largest,
             smallest: sites.smallest_coordinate(),
+            period: times.map(|times| Period::of(times.into_iter())),
         }
     }
 
@@ -43,19 +74,27 @@ impl Spread {
             has_height: self.has_height || other.has_height,
             largest: self.largest.max(other.largest),
             smallest: self.smallest.min(other.smallest),
+            period: self.period.zip(other.period).map(|(own, its)| own.joined(its)),
         }
     }
 
     /// Some of the rows. They are placed where they would be among all, but their blur says nothing. Their
     /// kinds only tell their stations apart.
-    pub fn marked(&self, sites: Sites, numbers: [Option<Vec<u32>>; 3], marks: &Marks) -> MarkedSites {
+    pub fn marked(
+        &self,
+        sites: Sites,
+        times: Option<Vec<f64>>,
+        numbers: [Option<Vec<u32>>; 3],
+        marks: &Marks,
+    ) -> MarkedSites {
         let [replicates, groups, kinds] = numbers.map(|all| all.map(Paged::from));
         MarkedSites {
             sites,
+            times: times.map(Paged::from),
             replicates,
             groups,
             kinds,
-            ..self.stand_in(marks, f64::INFINITY, Default::default(), &[])
+            ..self.stand_in(marks, [f64::INFINITY; 2], Default::default(), &[])
         }
     }
 
@@ -64,7 +103,7 @@ impl Spread {
     pub fn stand_in(
         &self,
         marks: &Marks,
-        separation: f64,
+        separation: [f64; 2],
         labels: [Labels; 2],
         levels: &[[u32; 2]],
     ) -> MarkedSites {
@@ -81,17 +120,23 @@ impl Spread {
             marks.replicate.as_ref().map(|_| (column(0), replicates)),
             marks.effects.as_ref().map(|_| (column(1), groups)),
         ];
-        let mut rows = MarkedSites::new(sites, None, labelled, None, marks.clone());
+        let times = self.period.map(|_| vec![0.0; levels.len()]);
+        let mut rows = MarkedSites::new(sites, times, labelled, None, marks.clone());
         let schema = Arc::get_mut(&mut rows.schema).expect("it has just been made");
         schema.centre = marks.centre.or_else(|| self.directions?.centre());
-        schema.extent = Extent::of_unseen(self.largest, self.smallest, separation);
+        let period = self.period.unwrap_or(Period::of([].into_iter()));
+        schema.extent = Extent::of_unseen(self.largest, self.smallest, period, separation);
         rows
     }
 }
 
 impl MarkedSites {
-    /// No two of their sites that differ are nearer.
-    pub(crate) fn separation(&self) -> f64 {
-        separation(self.rows().map(|row| self.sites.precise_point(row)).collect())
+    /// No two of their sites that differ are nearer, and no two such times.
+    pub(crate) fn separation(&self) -> [f64; 2] {
+        let in_time = |times: &[f64]| separation(times.iter().map(|&time| [time.into()]).collect());
+        [
+            separation(self.rows().map(|row| self.sites.precise_point(row)).collect()),
+            self.times().map_or(f64::INFINITY, in_time),
+        ]
     }
 }

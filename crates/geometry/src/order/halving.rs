@@ -7,7 +7,8 @@ use crate::Sites;
 
 /// Each box is cut at the median of its longest side, down to single sites.
 pub fn halving_order(sites: &Sites) -> Vec<u32> {
-    let mut order: Vec<_> = sites.points().zip(0..).map(|(point, index)| Site { point, index }).collect();
+    let mut order: Vec<_> =
+        (0..sites.len()).map(|it| Site { point: sites.charted(it), index: it as u32 }).collect();
     bisect(&mut order, &|sites| sites / 2);
     order.iter().map(|site| site.index).collect()
 }

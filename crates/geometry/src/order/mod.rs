@@ -7,6 +7,7 @@
 
 mod basis;
 mod bisection;
+mod days;
 mod halving;
 mod hierarchy;
 mod maximin;

@@ -19,6 +19,9 @@ use crate::sites::{Bounds, squared_distance};
 const NEAREST: usize = 8;
 /// Of this many, so is the nearest in each direction: a cell at the edge of a city must see the next city.
 const SEARCHED: usize = 96;
+/// A cell on a surface has a neighbour in this many directions, and one in space and time in the second number. The cells of its own
+/// day fill the first eight, and those of the next day may be far beyond them.
+const DIRECTIONS: [u32; 2] = [8, 26];
 /// Each site chooses this many cells beside its own.
 const NEAREST_TO_A_SITE: usize = 3;
 /// What the distance between centres counts for, beside the gap between boxes, which is often zero.
@@ -37,6 +40,8 @@ pub(crate) struct Tree<'a> {
     upper: Vec<Vec<Bounds>>,
     pieces: Vec<OnceLock<Piece>>,
     fetch: &'a (dyn Fn(usize) -> Parts + Sync),
+    /// See [`DIRECTIONS`].
+    directions: u32,
 }
 
 struct Piece {
@@ -47,7 +52,12 @@ struct Piece {
 
 impl<'a> Tree<'a> {
     /// From the box round each piece. None has more parts than `most`.
-    pub fn new(pieces: Vec<Bounds>, most: usize, fetch: &'a (dyn Fn(usize) -> Parts + Sync)) -> Self {
+    pub fn new(
+        pieces: Vec<Bounds>,
+        most: usize,
+        fetch: &'a (dyn Fn(usize) -> Parts + Sync),
+        is_timed: bool,
+    ) -> Self {
         let [height, above] =
             [most.max(2), pieces.len()].map(|count| count.next_power_of_two().ilog2() as usize);
         Self {
@@ -55,6 +65,7 @@ impl<'a> Tree<'a> {
             pieces: pieces.iter().map(|_| OnceLock::new()).collect(),
             upper: tiers(pieces, above + 1),
             fetch,
+            directions: DIRECTIONS[usize::from(is_timed)],
         }
     }
 
@@ -267,8 +278,7 @@ fn seen_from(cell: usize, tree: &Tree, others: impl Iterator<Item = usize>) -> (
             seen.push(other as u32);
         }
         directions |= direction;
-        // Eight surround a cell on any surface.
-        if nth >= NEAREST && directions.count_ones() >= 8 {
+        if nth >= NEAREST && directions.count_ones() >= tree.directions {
             return (seen, true);
         }
     }
@@ -303,7 +313,7 @@ fn by_distance<'a>(own: &'a Bounds, tree: &'a Tree) -> impl Iterator<Item = usiz
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Hierarchy, Sites};
+    use crate::{Hierarchy, MarkedSites, Metric, Sites};
 
     #[test]
     fn the_cells_of_a_site_and_of_its_nearest_are_neighbours_at_every_level_however_wide_they_are() {
@@ -329,6 +339,22 @@ mod tests {
     }
 
     #[test]
+    fn a_cell_has_neighbours_on_the_next_day_however_many_of_its_own_are_nearer() {
+        let place = |nth: u32| [0.754_877_7, 0.569_840_3, 0.0].map(|by| (f64::from(nth) * by).fract());
+        let times = Vec::from_iter((0..8_192).map(|nth| f64::from(nth / 4_096)));
+        let metric =
+            Metric { anisotropy: None, speed: Some([0.2, 1.0]), reach: 1e3, resolution: 0.0, nuggets: 1 };
+        let placed =
+            MarkedSites::at_times(Sites::from_points((0..8_192).map(place)), Some(times)).place(&metric);
+        let Hierarchy { sites, levels, .. } = Hierarchy::new(&placed.unwrap(), 3);
+        let (level, day) =
+            (crate::Level::new(levels[0].clone(), -1.0), |cell: usize| sites.point(cell * PANEL)[2]);
+        for cell in 0..level.count() {
+            assert!(level.neighbours(cell..cell + 1).any(|it| day(it as usize) != day(cell)), "{cell}");
+        }
+    }
+
+    #[test]
     fn the_search_of_a_group_finds_what_each_cells_own_would() {
         let spread = |nth: u32, by: f64| (f64::from(nth) * by).fract();
         let grid = |nth: u32| [f64::from(nth % 150), f64::from(nth / 150), 0.0];
@@ -338,7 +364,7 @@ mod tests {
             let points =
                 Vec::from_iter(Hierarchy::new(&Sites::from_points((0..20_000).map(place)), 2).sites.points());
             let fetch = |_| Parts::of(&points[..20_000], 0, None);
-            let tree = Tree::new(vec![Bounds::of(points.iter().copied())], 1_250, &fetch);
+            let tree = Tree::new(vec![Bounds::of(points.iter().copied())], 1_250, &fetch, false);
             let alone = |cell: usize| seen_from(cell, &tree, by_distance(tree.leaf(cell), &tree)).0;
             for group in (0..1_248).step_by(GROUP).map(|first| first..first + GROUP) {
                 assert_eq!(seen_from_each(group.clone(), &tree), Vec::from_iter(group.map(alone)));

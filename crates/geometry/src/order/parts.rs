@@ -6,7 +6,7 @@ use tile::PANEL;
 use super::neighbours::{Tree, add_neighbour, inherit, pairs, pairs_above};
 use super::{Hierarchy, SIBLINGS};
 use crate::paged::CHUNK;
-use crate::sites::{Bounds, Stack, squared_distance};
+use crate::sites::{Bounds, Shell, Stack, squared_distance};
 
 /// The centre and the diagonal of a box.
 pub(crate) type Disc = ([f64; 3], f64);
@@ -44,8 +44,8 @@ impl Parts {
     }
 
     /// Searches a tree over a whole level.
-    pub fn search<T>(&self, search: impl FnOnce(&Tree) -> T) -> T {
-        search(&Tree::new(vec![joined(&self.0)], self.0.len(), &|_| self.clone()))
+    pub fn search<T>(&self, is_timed: bool, search: impl FnOnce(&Tree) -> T) -> T {
+        search(&Tree::new(vec![joined(&self.0)], self.0.len(), &|_| self.clone(), is_timed))
     }
 
     /// This whole level and those above it, each with the neighbours of its cells, the nearest first. The cells of this
@@ -54,10 +54,11 @@ impl Parts {
         self,
         chosen: Vec<Vec<u32>>,
         stack: Option<Stack>,
+        is_timed: bool,
     ) -> impl Iterator<Item = (Self, Vec<Box<[u32]>>)> {
         let next = move |(below, chosen): &(Self, Vec<Vec<u32>>)| {
             let parts = below.above(stack);
-            let lists = parts.chosen(&pairs_above(0, chosen));
+            let lists = parts.chosen(&pairs_above(0, chosen), is_timed);
             (parts, lists)
         };
         itertools::iterate((self, chosen), next).map(|(parts, mut lists)| {
@@ -69,8 +70,8 @@ impl Parts {
     }
 
     /// The neighbours that each cell of a whole level above the finest chooses.
-    pub fn chosen(&self, pairs_from_below: &[[u32; 2]]) -> Vec<Vec<u32>> {
-        let mut lists = self.search(|tree| tree.chosen_by(0));
+    pub fn chosen(&self, pairs_from_below: &[[u32; 2]], is_timed: bool) -> Vec<Vec<u32>> {
+        let mut lists = self.search(is_timed, |tree| tree.chosen_by(0));
         inherit(0, &mut lists, pairs_from_below);
         lists
     }
@@ -80,12 +81,13 @@ fn joined(parts: &[(u32, Bounds)]) -> Bounds {
     Bounds::of(parts.iter().flat_map(|part| part.1.corners()))
 }
 
-/// For each whole sixteenth of a block of this level, the side of a square that is as spread out.
-pub(crate) fn sixteenths(points: &[[f64; 3]], level: usize) -> Vec<f64> {
+/// For each whole sixteenth of a block of this level, the side of a square that is as spread out. The `points` may be those of a chart.
+pub(crate) fn sixteenths(points: &[[f64; 3]], level: usize, chart: Option<Shell>) -> Vec<f64> {
     let side = |part: &[[f64; 3]]| {
         let count = part.len() as f64;
         let centre = [0, 1, 2].map(|axis| part.iter().map(|point| point[axis]).sum::<f64>() / count);
         (6.0 * part.iter().map(|&point| squared_distance(point, centre)).sum::<f64>() / (count - 1.0)).sqrt()
+            / chart.map_or(1.0, |_| Shell::magnification(part[0]))
     };
     let size = Hierarchy::sites_in_cell(level + 1) / PANEL;
     crate::in_parallel(points.chunks(size.max(CHUNK)), |run| Vec::from_iter(run.chunks_exact(size).map(side)))

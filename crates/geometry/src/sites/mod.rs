@@ -12,20 +12,24 @@ use std::sync::Arc;
 
 pub use bounds::Bounds;
 use serde::{Deserialize, Serialize};
-use shell::Shell;
+
 pub use sphere::{EARTH_RADIUS_KM, precise_sin_cos};
 use tile::{Intact, PANEL, Twofold};
 
 pub(crate) use self::outline::{Outline, Slab};
+pub(crate) use self::shell::Shell;
 pub(crate) use self::stack::Stack;
+
+pub(crate) use self::storing::Placing;
 use crate::Paged;
 use crate::paged::CHUNK;
 
 /// A point's three coordinates, then what rounding took from each.
 pub const PARTS: usize = 6;
 
-/// A site as it travels without its dataset: its [parts](Sites::parts), the noise that is its own, and its kind.
-pub type Detached = [f64; PARTS + 2];
+/// A site as it travels without its dataset: its [parts](Sites::parts), the noise that is its own, its kind, and the two
+/// parts of its fourth coordinate.
+pub type Detached = [f64; PARTS + 4];
 
 /// Stands in for a part that no site uses.
 static ZEROS: [f64; CHUNK] = [0.0; CHUNK];
@@ -56,6 +60,8 @@ pub struct Sites {
     blur: Blur,
     /// Whether they were in the plane or on the sphere before a model without time placed them.
     is_from_surface: bool,
+    /// Whether their third coordinate stands for a time.
+    is_timed: bool,
     /// Only if they are of replicates.
     stack: Option<Stack>,
     /// Only if they are stored.
@@ -115,13 +121,27 @@ impl Sites {
             noise: self.noise().map(|noise| noise.iter().copied().chain(zeros()).collect()),
             kinds: self.kinds.as_ref().map(|all| all.iter().copied().chain(zeros().map(|_| 0)).collect()),
             is_from_surface: self.is_from_surface,
+            is_timed: self.is_timed,
             ..Self::from_placed(placed, new.blur)
         }
     }
 
-    /// The same sites, which are on the sphere and have their time for a third coordinate.
-    pub(crate) fn in_shell(self) -> Self {
-        Self { shell: Some(Shell::round(self.points().map(|point| point[2]))), ..self }
+    /// Whether a model in space and time has placed them.
+    pub fn are_timed(&self) -> bool {
+        self.is_timed
+    }
+
+    /// The fourth coordinates of some sites. It is empty if they have none.
+    #[inline(always)]
+    pub fn fourth_in(&self, sites: Range<usize>) -> &[Twofold] {
+        self.fourth.as_ref().map_or(&[], |all| &all[sites])
+    }
+
+    /// Two doubles between which the fourth coordinate of each of some sites lies. They are zero if there is none.
+    pub fn fourth_between(&self, sites: Range<usize>) -> [f64; 2] {
+        let Some(all) = &self.fourth else { return [0.0; 2] };
+        let [[low], [high]] = Bounds::of(sites.map(|site| [all[site].hi])).corners();
+        [low.next_down(), high.next_up()]
     }
 
     /// How much memory they take.
@@ -207,6 +227,7 @@ impl Sites {
             stations: None,
             station_noise: None,
             is_from_surface: false,
+            is_timed: false,
             blur: Blur::default(),
             stack: None,
             outline: None,
@@ -279,7 +300,7 @@ impl Sites {
         lanes
     }
 
-    /// Whether distances take a fourth coordinate. Nothing may be interpolated between such sites.
+    /// Whether distances take a fourth coordinate. Nothing may be interpolated between such sites, so a far field only drops entries.
     pub fn has_fourth(&self) -> bool {
         self.fourth.is_some()
     }
@@ -288,11 +309,6 @@ impl Sites {
     #[inline]
     pub fn charted(&self, index: usize) -> [f64; 3] {
         self.shell.map_or_else(|| self.point(index), |shell| shell.chart(self.placed(index).map(|it| it.hi)))
-    }
-
-    /// By about how much the chart magnifies distances round one of its points.
-    pub(crate) fn magnification(&self, charted: [f64; 3]) -> f64 {
-        self.shell.map_or(1.0, |_| Shell::magnification(charted))
     }
 
     /// Whether they are of several replicates, which lie one above another.
@@ -383,6 +399,7 @@ impl Sites {
             stations: self.stations.as_ref().map(|all| selected(all, indices).into()),
             station_noise: self.station_noise.as_ref().map(|all| selected(all, indices).into()),
             is_from_surface: self.is_from_surface,
+            is_timed: self.is_timed,
             blur: self.blur,
             stack: self.stack,
             shell: self.shell,

@@ -4,15 +4,15 @@
 //! the globe onto the other. So a later site is put on a larger sphere. If the radius grows exponentially, the chart keeps
 //! angles: every small region is only magnified.
 
-use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::{EARTH_RADIUS_KM, squared_distance};
 
 /// The logarithm of the radius stays within this of the Earth's, so the chart compresses a very long period.
 const MOST_GROWTH: f64 = 20.0;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Shell {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Shell {
     /// The time at which the radius is the Earth's.
     middle: f64,
     /// The time in which the radius grows by a factor of `e`.
@@ -20,9 +20,8 @@ pub(super) struct Shell {
 }
 
 impl Shell {
-    /// The chart for sites at these times, which are given as distances.
-    pub fn round(times: impl Iterator<Item = f64>) -> Self {
-        let (first, last) = times.minmax().into_option().unwrap_or_default();
+    /// The chart for sites between these times, which are given as distances.
+    pub fn round([first, last]: [f64; 2]) -> Self {
         Self { middle: first.midpoint(last), unit: EARTH_RADIUS_KM.max((last - first) / 2.0 / MOST_GROWTH) }
     }
 
@@ -31,6 +30,7 @@ impl Shell {
         [x * growth, y * growth, z * growth]
     }
 
+    /// By about how much the chart magnifies distances round one of its points.
     pub fn magnification(charted: [f64; 3]) -> f64 {
         squared_distance(charted, [0.0; 3]).sqrt() / EARTH_RADIUS_KM
     }

@@ -1,9 +1,19 @@
 //! Sites as the [stored form](crate::stored) of a dataset has them.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use tile::Twofold;
 
-use super::{Blur, Detached, Outline, PARTS, Sites, Stack};
+use super::{Blur, Detached, Outline, PARTS, Shell, Sites, Stack};
 use crate::Paged;
+
+/// What placing all the rows of a dataset has made of them.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Placing {
+    pub blur: Blur,
+    pub stack: Option<Stack>,
+    pub is_timed: bool,
+    pub shell: Option<Shell>,
+}
 
 impl Sites {
     /// From their first [parts](Self::parts).
@@ -22,9 +32,20 @@ impl Sites {
         Self { degrees, outline: Some(outline.into()), ..Self::of(used, len) }
     }
 
-    pub(crate) fn once_placed(mut self, (blur, stack): (Blur, Option<Stack>), is_from_surface: bool) -> Self {
-        (self.blur, self.stack, self.is_from_surface) = (blur, stack, is_from_surface);
-        self
+    pub(crate) fn placing(&self) -> Placing {
+        Placing { blur: self.blur, stack: self.stack, is_timed: self.is_timed, shell: self.shell }
+    }
+
+    pub(crate) fn once_placed(
+        self,
+        Placing { blur, stack, is_timed, shell }: Placing,
+        was_on_surface: bool,
+    ) -> Self {
+        Self { blur, stack, is_timed, shell, is_from_surface: was_on_surface && !is_timed, ..self }
+    }
+
+    pub(crate) fn with_fourth(self, fourth: Option<Paged<Twofold>>) -> Self {
+        Self { fourth, ..self }
     }
 
     pub(crate) fn with_noise_in_pages(self, noise: Option<Paged<f64>>, stations: Option<Paged<u32>>) -> Self {
@@ -43,7 +64,8 @@ impl Sites {
             (0..PARTS).map(|part| all.iter().flat_map(|it| it.parts()[part]).copied().collect()).collect();
         let sites = Self::of_columns(parts, join(all, Self::degrees));
         sites
-            .once_placed((all[0].blur, all[0].stack), all[0].is_from_surface)
+            .once_placed(all[0].placing(), all[0].is_from_surface)
+            .with_fourth(join(all, |it| it.fourth.as_ref()))
             .with_noise_in_pages(join(all, Self::noise), join(all, |it| it.stations.as_ref()))
             .with_kinds(join(all, |it| it.kinds.as_ref()))
             .with_scale_terms((0..).map_while(|term| join(all, |it| it.scale_terms.get(term))).collect())
@@ -54,6 +76,10 @@ impl Sites {
         let column = |nth: usize| all.iter().map(move |site| site[nth]);
         let sites = Self::of_columns((0..PARTS).map(|part| column(part).collect()).collect(), None);
         Self {
+            fourth: self
+                .fourth
+                .as_ref()
+                .map(|_| all.iter().map(|&[.., hi, lo]| Twofold { hi, lo }).collect()),
             noise: self.noise.as_ref().map(|_| column(PARTS).collect()),
             kinds: self.kinds.as_ref().map(|_| column(PARTS + 1).map(|kind| kind as u8).collect()),
             stations: self.stations.as_ref().map(|_| (0..all.len() as u32).collect()),
@@ -61,7 +87,7 @@ impl Sites {
                 .stations
                 .as_ref()
                 .map(|_| column(PARTS).map(|noise| [noise, f64::NAN]).collect()),
-            ..sites.once_placed((self.blur, self.stack), self.is_from_surface)
+            ..sites.once_placed(self.placing(), self.is_from_surface)
         }
     }
 
@@ -76,19 +102,21 @@ impl Sites {
     }
 }
 
-/// Serializes a few sites as one value, such as a sample. They must have no times.
+/// Serializes a few sites as one value, such as a sample.
 impl Serialize for Sites {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        assert!(self.fourth.is_none() && self.station_noise.is_none());
-        let marks = (&self.noise, &self.scale_terms, &self.kinds, &self.stations, self.blur, self.stack);
+        assert!(self.station_noise.is_none());
+        let marks =
+            (&self.fourth, &self.noise, &self.scale_terms, &self.kinds, &self.stations, self.placing());
         (&self.parts[..self.parts_used], &self.degrees, marks).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Sites {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (used, degrees, (noise, scale_terms, kinds, stations, blur, stack)) =
+        let (used, degrees, (fourth, noise, scale_terms, kinds, stations, placing)) =
             Deserialize::deserialize(deserializer)?;
-        Ok(Self { noise, scale_terms, kinds, stations, blur, stack, ..Self::of_columns(used, degrees) })
+        Ok(Self { fourth, noise, scale_terms, kinds, stations, ..Self::of_columns(used, degrees) }
+            .once_placed(placing, false))
     }
 }

@@ -8,8 +8,8 @@ use tile::{Intact, Sealed};
 
 use super::slices::{Dealt, Numbered, Overview, Place, Slice, places};
 use super::{Home, Life, Recipe, Record, Rows, Store, require};
-use crate::sites::{Outline, Slab, Stack};
-use crate::{Blur, Bounds, EARTH_RADIUS_KM, MOST_KINDS, Metric};
+use crate::sites::{Outline, Placing, Slab};
+use crate::{Bounds, EARTH_RADIUS_KM, MOST_KINDS, Metric};
 
 /// Its page has its rows, placed, and merged into stations.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -32,8 +32,9 @@ pub(super) struct Filled {
 /// What is true of some rows. Each is the least over the buckets.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Findings {
-    /// No two different sites of one replicate are nearer. It is infinite unless the metric has a use for it.
-    pub separation: f64,
+    /// No two different sites of one replicate are nearer, and no two different times at one site. They are infinite unless the metric has
+    /// a use for them.
+    pub separation: [f64; 2],
     /// See [`Sites::first_repeat`](crate::Sites::first_repeat).
     pub repeat: Option<[usize; 2]>,
     /// For each kind, the least known noise of a row that is not the first of its station.
@@ -42,11 +43,11 @@ pub(super) struct Findings {
 
 impl Findings {
     const NONE: Self =
-        Self { separation: f64::INFINITY, repeat: None, second_least: [f64::INFINITY; MOST_KINDS] };
+        Self { separation: [f64::INFINITY; 2], repeat: None, second_least: [f64::INFINITY; MOST_KINDS] };
 
     fn joined(self, other: Self) -> Self {
         Self {
-            separation: self.separation.min(other.separation),
+            separation: [0, 1].map(|nth| self.separation[nth].min(other.separation[nth])),
             repeat: self.repeat.into_iter().chain(other.repeat).min_by_key(|rows| rows[1]),
             second_least: std::array::from_fn(|kind| self.second_least[kind].min(other.second_least[kind])),
         }
@@ -75,7 +76,7 @@ impl Record for Bucket {
 
         let (corners, marked) = (
             Bounds::of(places(&given)).corners(),
-            spread.marked(given.given_sites(), given.labels(), &recipe.marks),
+            spread.marked(given.given_sites(), given.times(), given.labels(), &recipe.marks),
         );
         let placed =
             marked.place(&Metric { nuggets: 1, ..recipe.metric }).expect("the metric has been accepted");
@@ -127,7 +128,7 @@ pub(super) struct Counted {
     pub is_merged: bool,
     pub findings: Findings,
     /// Unless the sites are as they were given.
-    pub placed: Option<(Blur, Option<Stack>)>,
+    pub placed: Option<Placing>,
     /// How many levels the random effects have.
     pub effects: usize,
     pub slab: Option<Slab>,
@@ -160,8 +161,8 @@ impl Census {
                 .fold(f64::INFINITY, f64::min);
             // On the sphere the boxes are round rounded points.
             let rounding = if whole.axes[0] == "lon" { 2.0 * f64::EPSILON * EARTH_RADIUS_KM } else { 0.0 };
-            findings.separation =
-                findings.separation.min((gap.sqrt() * (1.0 - 4.0 * f64::EPSILON) - rounding).max(0.0));
+            findings.separation[0] =
+                findings.separation[0].min((gap.sqrt() * (1.0 - 4.0 * f64::EPSILON) - rounding).max(0.0));
         }
         let alike = whole.spread.stand_in(&recipe.marks, findings.separation, labels, &[]);
         let alike = alike.place(&recipe.metric).map_err(|why| why.to_string())?;
@@ -177,9 +178,9 @@ impl Census {
         Ok(Counted {
             is_merged,
             findings,
-            placed: recipe.moves_sites().then(|| (alike.blur(), alike.stack())),
+            placed: recipe.moves_sites().then(|| alike.placing()),
             effects: levels.len(),
-            slab: outline.filter(|_| whole.axes.len() > 2).and_then(|it| it.slab()),
+            slab: outline.filter(|_| whole.axes.len() > 2 || recipe.has_time()).and_then(|it| it.slab()),
             shares: buckets.zip(filled).map(share).collect(),
         })
     }

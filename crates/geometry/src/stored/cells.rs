@@ -74,7 +74,7 @@ impl Record for Seen {
             let (fetch, own) =
                 (|piece| store.page(&Boxes(form.nth_piece(piece)), level), form.cells_in(self.0, level));
             let most = form.piece / form.stack().map_or(Hierarchy::sites_in_cell(level), |_| 1);
-            let tree = Tree::new(form.boxes.clone(), most, &fetch);
+            let tree = Tree::new(form.boxes.clone(), most, &fetch, form.placing().is_timed);
             let mut lists = match level {
                 0 => tree.chosen_by_finest(self.0.nth, &form.all_points()),
                 _ => tree.chosen_by(self.0.nth),
@@ -169,7 +169,7 @@ impl Survey for Upper {
 
     fn of_piece(&self, form: &Form, sites: Range<usize>) -> OfPiece {
         let (piece, points) = (form.nth_piece(sites.start / form.piece), form.points(sites));
-        let grains = |level: usize| match sixteenths(&points, level) {
+        let grains = |level: usize| match sixteenths(&points, level, form.placing().shell) {
             sides if Hierarchy::sites_in_cell(level + 1) > form.piece => sides,
             sides => grains_of(sides),
         };
@@ -200,8 +200,10 @@ impl Survey for Upper {
         let grains = (0..form.levels).map(grains).collect();
         let from_below = pieces.iter().flat_map(|it| &it.from_below).copied().collect_vec();
         let first = Parts(pieces.into_iter().map(|it| it.parts.0).concat());
-        let chosen = first.chosen(&from_below);
-        let levels = first.levels(chosen, form.stack()).take(form.levels.saturating_sub(LOWER));
+        let chosen = first.chosen(&from_below, form.placing().is_timed);
+        let levels = first
+            .levels(chosen, form.stack(), form.placing().is_timed)
+            .take(form.levels.saturating_sub(LOWER));
         OfAll {
             levels: levels.map(|(parts, neighbours)| Run { neighbours, discs: parts.discs() }).collect(),
             grains,
@@ -243,6 +245,11 @@ impl Form {
             Cells::of(neighbours, discs, grains)
         };
         grains.into_iter().enumerate().map(of_level).map(Arc::new).collect()
+    }
+
+    /// The [grain](Cells::grain) of each whole block of the finest level, in a run of whole chunks.
+    pub fn finest_grains(&self, sites: Range<usize>) -> Vec<f64> {
+        grains_of(sixteenths(&self.points(sites), 0, self.placing().shell))
     }
 
     fn all_points(&self) -> Paged<[f64; 3]> {

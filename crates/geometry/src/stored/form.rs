@@ -12,8 +12,8 @@ use super::cuts::Plan;
 use super::slices::{Numbered, Overview};
 use super::{CHUNK, Home, Life, Record, Rows, Store, require};
 use crate::order::Site;
-use crate::sites::{Outline, Stack};
-use crate::{Blur, Bounds, Dataset, Hierarchy, MOST_KINDS, PARTS, Paged, Sites};
+use crate::sites::{Outline, Placing, Stack};
+use crate::{Bounds, Dataset, Hierarchy, MOST_KINDS, PARTS, Paged, Sites};
 
 /// Its pages are its chunks.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -25,7 +25,10 @@ pub(super) struct Piece {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Ordered {
     outline: Outline,
+    /// The box round its sites, as the order sees them.
+    bounds: Bounds,
     parts_used: usize,
+    has_fourth: bool,
     tally: u64,
     /// The checksum of each chunk, and its number of rows.
     chunks: Vec<(u64, usize)>,
@@ -69,7 +72,9 @@ impl Record for Piece {
         let is_used = |part: usize| chunks.iter().any(|chunk| chunk.part(part).iter().any(|&it| it != 0.0));
         let ordered = Ordered {
             chunks: chunks.iter().map(|chunk| (checksum_of(chunk), chunk.count())).collect(),
-            outline: Outline::of(chunks.iter().flat_map(Rows::points).map(|site| site.point)),
+            outline: Outline::of(chunks.iter().flat_map(Rows::uncharted).map(|site| site.point)),
+            bounds: Bounds::of(order.iter().map(|site| site.point)),
+            has_fourth: chunks.iter().filter_map(Rows::fourths).flatten().any(|it| it.hi != 0.0),
             parts_used: [2, 3]
                 .into_iter()
                 .find(|&used| !(used..buckets[0].layout.parts).any(is_used))
@@ -130,8 +135,9 @@ pub struct Head {
     outline: Outline,
     axes: Vec<String>,
     findings: Findings,
-    placed: Option<(Blur, Option<Stack>)>,
+    placed: Option<Placing>,
     parts_used: usize,
+    has_fourth: bool,
     chunks: Vec<Chunk>,
 }
 
@@ -171,7 +177,7 @@ impl Record for Heading {
                 piece: plan[0].bisection.piece,
                 is_merged: counted.is_merged,
                 effects: counted.effects,
-                boxes: pieces.iter().map(|it| it.outline.bounds).collect(),
+                boxes: pieces.iter().map(|it| it.bounds).collect(),
                 outline: pieces
                     .iter()
                     .map(|it| it.outline.clone())
@@ -182,6 +188,7 @@ impl Record for Heading {
                 findings: counted.findings,
                 placed: counted.placed,
                 parts_used: pieces.iter().fold(0, |most, it| it.parts_used.max(most)),
+                has_fourth: pieces.iter().any(|it| it.has_fourth),
                 chunks: chunks.collect(),
             }
         });
@@ -332,7 +339,9 @@ impl Form {
         let sites = sites.with_scale_terms((0..self.store.recipe.marks.scale.len()).map(term).collect());
         let (last, has_noise) = (self.sites - 1, self.store.recipe.marks.noise.is_some() && !self.is_merged);
         let numbers = move |sites: Range<usize>| sites.map(|site| site.min(last) as u32).collect();
-        sites.once_placed(self.placed.unwrap_or_default(), self.axes.len() == 2).with_noise_in_pages(
+        let fourth =
+            self.has_fourth.then(|| self.along_sites(count, |rows| rows.fourths().unwrap_or_default()));
+        sites.once_placed(self.placing(), self.axes.len() == 2).with_fourth(fourth).with_noise_in_pages(
             has_noise.then(|| self.along_sites(count, |rows| rows.noise().unwrap_or_default())),
             self.is_merged.then(|| Paged::lazy(count, CHUNK, numbers)),
         )
@@ -355,8 +364,12 @@ impl Form {
         self.sites.next_multiple_of(Hierarchy::sites_in_cell(self.levels))
     }
 
+    pub(super) fn placing(&self) -> Placing {
+        self.placed.unwrap_or_default()
+    }
+
     pub(super) fn stack(&self) -> Option<Stack> {
-        self.placed?.1
+        self.placed?.stack
     }
 
     pub(super) fn nth_piece(&self, nth: usize) -> Piece {

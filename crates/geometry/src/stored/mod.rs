@@ -41,7 +41,7 @@ pub struct Recipe {
     pub covariates: Vec<String>,
     /// The columns of its noise and its labels.
     pub marks: Marks,
-    /// Rows with times cannot be stored.
+    /// The rows have times if it has a speed.
     pub metric: Metric,
     /// Rows are merged if their stations are at most this share of them.
     pub most_stations: f64,
@@ -50,6 +50,10 @@ pub struct Recipe {
 }
 
 impl Recipe {
+    fn has_time(&self) -> bool {
+        self.metric.speed.is_some()
+    }
+
     fn moves_sites(&self) -> bool {
         !self.metric.is_euclidean() || self.marks.replicate.is_some()
     }

@@ -4,16 +4,20 @@ use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use tile::Twofold;
+
 use super::Recipe;
 use crate::hashing::hash;
 use crate::marks::Loaded;
 use crate::order::Site;
+use crate::sites::Shell;
 use crate::{Knot, PARTS, Paged, Sites};
 
 /// A row begins with its number in the file, from 0, and its value.
 const SITE: usize = 2;
 
-/// What a row has after those: the parts of its site, its degrees, its covariates, the terms of its scale, its noise, its slopes, and its labels.
+/// What a row has after those: the parts of its site, its degrees, its covariates, the terms of its scale, its noise, its time, its slopes,
+/// the two parts of its fourth coordinate, and its labels.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Layout {
     /// There is room for those of the placed site.
@@ -22,6 +26,9 @@ pub(super) struct Layout {
     covariates: usize,
     scale_terms: usize,
     has_noise: bool,
+    has_time: bool,
+    /// That of the placed sites, once they have been moved.
+    shell: Option<Shell>,
     /// If there are any, the first two coordinates follow them, as they were given.
     slopes: usize,
     /// A replicate, a level of the random effects, and a kind.
@@ -38,6 +45,8 @@ impl Layout {
             covariates: covariates.len(),
             scale_terms: marks.scale.len(),
             has_noise: marks.noise.is_some(),
+            has_time: recipe.has_time(),
+            shell: None,
             slopes: marks.slopes.len(),
             has_labels: [&marks.replicate, &marks.effects, &marks.nugget_by].map(Option::is_some),
         }
@@ -53,9 +62,19 @@ impl Layout {
         self.covariates().end + self.scale_terms
     }
 
+    fn time(self) -> usize {
+        self.after_terms() + usize::from(self.has_noise)
+    }
+
     fn slopes(self) -> Range<usize> {
-        let first = self.after_terms() + usize::from(self.has_noise);
+        let first = self.time() + usize::from(self.has_time);
         first..first + self.slopes
+    }
+
+    /// It is empty if there is no time.
+    fn fourth(self) -> Range<usize> {
+        let first = self.slopes().end + 2 * usize::from(self.slopes > 0);
+        first..first + 2 * usize::from(self.has_time)
     }
 
     /// The columns of the labels that it has.
@@ -70,7 +89,7 @@ impl Layout {
     /// The column that follows those of the first so many labels.
     fn after_labels(self, count: usize) -> usize {
         let labels = self.has_labels[..count].iter().filter(|&&has| has).count();
-        self.slopes().end + 2 * usize::from(self.slopes > 0) + labels
+        self.fourth().end + labels
     }
 }
 
@@ -158,6 +177,20 @@ impl Rows {
         (0..self.sites()).map(kind).collect()
     }
 
+    /// The time of each row, as it was given.
+    pub(super) fn times(&self) -> Option<Vec<f64>> {
+        self.layout.has_time.then(|| self.column(self.layout.time()))
+    }
+
+    /// The fourth coordinate of each site, if they have times.
+    pub(super) fn fourths(&self) -> Option<Vec<Twofold>> {
+        let of_site = |site| {
+            let at = self.of_site(site).start * self.layout.width() + self.layout.fourth().start;
+            Twofold { hi: self.numbers[at], lo: self.numbers[at + 1] }
+        };
+        self.layout.has_time.then(|| (0..self.sites()).map(of_site).collect())
+    }
+
     /// The replicate of each row, its level of the random effects, and its kind.
     pub fn labels(&self) -> [Option<Vec<u32>>; 3] {
         self.layout.labels().map(|column| column.map(|it| self.each().map(|row| row[it] as u32).collect()))
@@ -178,6 +211,17 @@ impl Rows {
 
     /// Each site, as the order sees it.
     pub(super) fn points(&self) -> impl Iterator<Item = Site> {
+        let chart = self.layout.shell.and_then(|shell| Some((shell, self.fourths()?)));
+        self.uncharted().enumerate().map(move |(nth, site @ Site { point: [x, y, time], .. })| {
+            chart.as_ref().map_or(site, |(shell, fourths)| Site {
+                point: shell.chart([x, y, time, fourths[nth].hi]),
+                ..site
+            })
+        })
+    }
+
+    /// The same at its first three coordinates.
+    pub(super) fn uncharted(&self) -> impl Iterator<Item = Site> {
         let (width, has_height) = (self.layout.width(), self.layout.parts > 2);
         (0..self.sites()).map(move |site| {
             let row = &self.numbers[self.of_site(site).start * width..];
@@ -210,7 +254,11 @@ impl Rows {
         let (Layout { parts, .. }, width, all) = (self.layout, self.layout.width(), placed.parts());
         for (nth, row) in self.numbers.chunks_exact_mut(width).enumerate() {
             (0..parts).for_each(|part| row[SITE + part] = all[part][nth]);
+            if let [hi, lo] = &mut row[self.layout.fourth()] {
+                Twofold { hi: *hi, lo: *lo } = placed.placed(nth)[3];
+            }
         }
+        self.layout.shell = placed.placing().shell;
     }
 
     /// A sum over the rows that is the same in any order, and changes if one is lost, repeated or given another's value.

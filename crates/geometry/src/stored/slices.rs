@@ -11,10 +11,10 @@ use super::rows::Layout;
 use super::{Home, Life, Recipe, Record, Rows, Store, require};
 use crate::dataset::measurements_among;
 use crate::hashing::hash;
-use crate::input::{find, header, is_sampled, measurement, typed, variance};
+use crate::input::{coordinate, find, header, is_sampled, measurement, typed, variance};
 use crate::marks::{FirstUse, Kinds, Labels, Spread, labelled_among};
 use crate::sites::sphere;
-use crate::{Bounds, DataError, Numbering, Source, Table};
+use crate::{Bounds, DataError, Numbering, Source, TIME, Table};
 
 /// The home of a slice goes through all of its part. So a part is cut into a few slices of this many rows,
 const SMALL_SLICES: [usize; 2] = [4, 1 << 16];
@@ -88,6 +88,9 @@ impl Slice {
         if let Some(name) = &marks.noise {
             wanted.push((find(&header, name)?, variance));
         }
+        if recipe.has_time() {
+            wanted.push((find(&header, TIME)?, coordinate));
+        }
         for name in &marks.slopes {
             wanted.push((find(&header, name)?, measurement));
         }
@@ -136,7 +139,7 @@ impl Slice {
         let read = Read {
             hashes: hashes.filter(|&it| it <= u64::MAX / self.all.div_ceil(HASHES) as u64).unique().collect(),
             axes: axes.iter().map(|axis| axis.0.into()).collect(),
-            spread: Spread::of(&rows.given_sites()),
+            spread: Spread::of(&rows.given_sites(), rows.times()),
             sample: sample.map(|it| it.0).collect(),
             tally: rows.tally(),
             levels: pairs.unique().collect(),
@@ -206,7 +209,7 @@ impl Overview {
         let (recipe, each) = (&store.recipe, store.parts.iter().sum::<usize>().div_ceil(HASHES));
         let distinct = each * reads.iter().flat_map(|it| &it.hashes).unique().count();
         let spread = reads.iter().map(|it| it.spread).reduce(Spread::joined).expect("there is a slice");
-        let alike = spread.stand_in(&recipe.marks, f64::INFINITY, Default::default(), &[]);
+        let alike = spread.stand_in(&recipe.marks, [f64::INFINITY; 2], Default::default(), &[]);
         alike.place(&recipe.metric).map_err(|why| why.to_string())?;
         let (axes, tally) =
             (reads[0].axes.clone(), reads.iter().map(|it| it.tally).fold(0, u64::wrapping_add));

@@ -58,6 +58,12 @@ pub fn road(sites: usize) -> Problem {
     Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
 }
 
+/// A model in space and time, with the other parameters that a satellite's CO2 has.
+pub fn in_time(range: f64, time_range: f64) -> Model {
+    let model = Model::named("matern,spacetime").unwrap().with("range", range).with("time_range", time_range);
+    model.with("variance", 4.9).with("smoothness", 0.9).with("nugget", 5.75)
+}
+
 /// By the far field, whatever the number of sites.
 pub fn far_field(model: Model) -> Request {
     Request { product: Some(Product::FarField), ..Request::at(model) }

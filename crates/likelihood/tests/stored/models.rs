@@ -12,7 +12,7 @@ use crate::common::{Trial, far_field, multiscale};
 use crate::members::Members;
 use crate::{assert_agree, whole};
 
-const MODELS: [&str; 11] = [
+const MODELS: [&str; 13] = [
     "noise flagged",
     "anisotropic sphere replicate",
     "stations logs",
@@ -24,12 +24,14 @@ const MODELS: [&str; 11] = [
     "slopes sphere stations replicate effects",
     "scale noise logs sphere",
     "scale stations effects",
+    "time stations slopes",
+    "time sphere noise",
 ];
 
 fn case(features: &str, sites: usize) -> (String, Request) {
     let (has, mut rng) = (|feature| features.contains(feature), ChaCha8Rng::seed_from_u64(1));
-    let mut csv =
-        String::from(if has("sphere") { "lon,lat" } else { "x,y" }) + ",value,height,noise,day,kind,group\n";
+    let mut csv = String::from(if has("sphere") { "lon,lat" } else { "x,y" })
+        + ",value,height,noise,day,kind,group,time\n";
     let places = Vec::from_iter((0..sites).map(|_| rng.random::<[f64; 2]>()));
     for row in 0..if has("stations") { 2 * sites } else { sites } {
         let site = if row < sites { row } else { rng.random_range(0..sites) };
@@ -38,13 +40,23 @@ fn case(features: &str, sites: usize) -> (String, Request) {
         let wild = if has("flagged") && row % 500 == 0 { 1e6 } else { 1.0 };
         let value = 4.0 + (9.0 * x).sin() * (5.0 * y).cos() + height + error * wild;
         let (noise, kind) = (0.1 * noise * wild * wild, if row % 7 == 3 { "cheap" } else { "reference" });
-        csv += &format!("{x},{y},{value},{height},{noise},{},{kind},{}\n", site % 2, site % 3);
+        csv += &format!("{x},{y},{value},{height},{noise},{},{kind},{},{}\n", site % 2, site % 3, site % 5);
     }
-    let mut model = Model::named(if has("anisotropic") { "matern,anisotropic" } else { "matern" }).unwrap();
+    let name = if has("anisotropic") {
+        "matern,anisotropic"
+    } else if has("time") {
+        "matern,spacetime"
+    } else {
+        "matern"
+    };
+    let mut model = Model::named(name).unwrap();
     model = model.with("variance", 1.0).with("smoothness", 0.7).with("nugget", 0.05);
     model = model.with("range", if has("sphere") { 20.0 } else { 0.2 });
     if has("anisotropic") {
         model = model.with("ratio", 0.4).with("angle", 25.0);
+    }
+    if has("time") {
+        model = model.with("time_range", 1.5).with("nugget", 0.5);
     }
     if has("effects") {
         model = model.with_effects().with("effect_variance", 0.2);
@@ -115,7 +127,11 @@ fn maps_and_leave_one_out() {
     let labels = |step, most| along(step, most).into_iter().map(f64::floor).collect();
     let [x, y] = [0.618, 0.414].map(|step| along(step, 1.0));
     let new = [("lon", x.clone()), ("lat", y.clone()), ("x", x), ("y", y), ("height", along(0.3, 1.0))];
-    let new = new.into_iter().chain([("day", labels(0.27, 2.0)), ("group", labels(0.11, 4.0))]);
+    let new = new.into_iter().chain([
+        ("day", labels(0.27, 2.0)),
+        ("group", labels(0.11, 4.0)),
+        ("time", along(0.7, 5.0)),
+    ]);
     let predict = Some(Arc::new(Columns(new.map(|(name, column)| (name.into(), column)).collect())));
     for features in MODELS {
         let (csv, request) = case(features, 4_300);

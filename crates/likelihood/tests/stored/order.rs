@@ -9,14 +9,14 @@ use likelihood::Request;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::common::{far_field, multiscale};
+use crate::common::{far_field, in_time, multiscale};
 use crate::members::Members;
 use crate::whole;
 
 type Layout = fn(usize, [f64; 2]) -> [f64; 3];
 
-/// Each gives a row's first coordinates and its replicate or its height, from its number and two uniform draws.
-const LAYOUTS: [(&str, Layout); 8] = [
+/// Each gives a row's first coordinates and its replicate, its height or its time, from its number and two uniform draws.
+const LAYOUTS: [(&str, Layout); 10] = [
     ("lon,lat", |_, [a, b]| [360.0 * a, (90.0 * b).powi(2).min(90.0), 0.0]),
     ("x,y", |nth, _| [(nth % 300) as f64, (nth / 300) as f64, 0.0]),
     ("x,y", |_, [a, b]| [a.powi(9), 1e6 + b.powi(4), 0.0]),
@@ -25,6 +25,8 @@ const LAYOUTS: [(&str, Layout); 8] = [
     ("x,y", |nth, [a, b]| [a, b, (nth / 11) as f64]),
     ("x,y", |nth, [a, b]| [if nth < 2 { 60.0 * nth as f64 - 30.0 } else { a }, b, 0.0]),
     ("x,y,z", |nth, [a, b]| [a, b, (nth % 89) as f64 * if nth < 3 || a + b < 0.3 { 1.0 } else { 1e-5 }]),
+    ("x,y,time", |nth, [a, b]| [a, b, (nth % 9) as f64]),
+    ("lon,lat,time", |nth, [a, b]| [360.0 * a, 160.0 * b - 80.0, (nth % 7) as f64]),
 ];
 
 #[test]
@@ -32,10 +34,14 @@ fn the_order_and_the_cells_are_those_of_one_node_whatever_the_gang_and_its_losse
     for (seed, (axes, layout)) in (0..).zip(LAYOUTS) {
         let (mut rng, rows) = (ChaCha8Rng::seed_from_u64(seed), 41_000 + 3_001 * seed as usize);
         let row = |nth| layout(nth, rng.random()).map(|it| it.to_string()).join(",") + ",1\n";
-        let third = if axes.ends_with('z') { "" } else { ",day" };
+        let third = if axes.split(',').count() == 3 { "" } else { ",day" };
         let csv = format!("{axes}{third},value\n{}", String::from_iter((0..rows).map(row)));
         let marks = Marks { replicate: (4..6).contains(&seed).then(|| "day".into()), ..Marks::default() };
-        let request = Request { marks, ..far_field(Case::Medium.model()) };
+        let model = match axes.split_once(',') {
+            Some((first, "y,time" | "lat,time")) => in_time(if first == "x" { 0.03 } else { 400.0 }, 0.5),
+            _ => Case::Medium.model(),
+        };
+        let request = Request { marks, ..far_field(model) };
         let all = whole(&csv);
         let placed = all.placed(&request.model, &request.marks).unwrap();
         let expected = Hierarchy::new(placed.as_deref().unwrap_or(&all).dataset().sites(), 4);

@@ -137,7 +137,7 @@ impl TaskClass<1> for Patches {
             .then(|| self.0.maker_of_level(0, 1, shape.home_of_patch(patch).node).handing_up(blocks.clone()));
         let mut choice = Choice { level, blocks: Vec::new() };
         node.memory.workspaces().lend(|workspace: &mut Workspace| {
-            workspace.suit(self.0.insists);
+            workspace.suit(self.0.insists || basis.is_solid_in_time);
             let (each, mut unexplained, mut precision) =
                 (budget / shape.blocks() as f64, 0.0, Precision::F32);
             for block in blocks {

@@ -162,6 +162,8 @@ impl Between<'_> {
     fn foreseen(&self, cells: [usize; 2], is_near: bool) -> Mask {
         // Without expansions the next level asks for every pair of the first, and for each only once.
         let may_guess = self.maker.readers.is_none() && self.maker.matrix.has_expansions();
+        // Most near pairs of a solid are read only by the next level.
+        let is_near = is_near && self.maker.matrix.is_likely_read(self.level, cells);
         match self.read {
             _ if is_near && (may_guess || self.level >= FIRST_SHARED) => ALL,
             Some(read) => read[slot(cells)],

@@ -5,7 +5,7 @@ use tile::{Bordered, QUADS_IN_PANEL};
 use super::foresight::Foresight;
 
 /// A block with this many quads of predictors takes twenty times as long as a usual one. The second number is for an attempt that
-/// [insists](method::Job::insists). In a solid, every 90 more leave a tenth of the error.
+/// [insists](method::Job::insists), and for a [solid in time](crate::solid). In a solid, every 90 more leave a tenth of the error.
 pub(crate) const MOST_PREDICTORS: [usize; 2] = [320, 640];
 
 /// What one worker regresses in. Most of a [workspace](graph::WORKSPACE_BYTES) is for the covariances that it reads, which

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 /// Below this many sites every entry is the cheaper, and nothing is counted.
 pub(crate) const FEWEST_SITES: usize = 10_000;
-/// From this many sites on a surface the far field is the cheaper, whatever the model. A count would make every node
+/// From this many sites on a surface, or in space and time, the far field is the cheaper, whatever the model. A count would make every node
 /// fetch sites from all over the dataset.
 const MOST_COUNTED: usize = 100_000;
 /// The far field takes this many times as long as its pairs' multiply-adds would, beside a product by every entry.
@@ -70,7 +70,7 @@ impl Regions {
     }
 
     /// For spans of this many sites, unless the far field cannot be used or is not worth a count. A covariance without an
-    /// error bound, or among sites with four coordinates, is always multiplied by every entry.
+    /// error bound is always multiplied by every entry.
     pub fn if_possible(
         problem: &Problem,
         setup: &Setup,
@@ -80,7 +80,6 @@ impl Regions {
         let n = order.rows.len();
         let matrices = setup.derivatives().map(|(_, derivative)| derivative).chain([&setup.covariance]);
         let is_possible = asked.map_or(n >= FEWEST_SITES, |asked| asked == Product::FarField)
-            && !order.sites.has_fourth()
             && matrices.into_iter().all(|matrix| ErrorBound::new(matrix).is_some());
         let make = || Self::new(order.clone(), span, Outline::new(&order.sites, n, span));
         is_possible
@@ -99,7 +98,8 @@ impl Regions {
             Operator::new(self.tree.clone(), covariance.clone(), tolerance, vectors)
                 .map_or(f64::INFINITY, |it| it.cost_for_a_site())
         };
-        let (is_surface, vectors) = (sites.are_on_surfaces(), [setup.vectors(), setup.data_vectors()]);
+        let (is_surface, vectors) =
+            (sites.are_on_surfaces() || sites.are_timed(), [setup.vectors(), setup.data_vectors()]);
         is_surface && n >= MOST_COUNTED
             || OVERHEAD * tolerances.into_iter().zip(vectors).map(cost).sum::<f64>()
                 < n as f64 * (EVERY_ENTRY + vectors[0] as f64)

@@ -81,9 +81,9 @@ impl Parcels {
     /// One site, as [`Sites::others`] takes it.
     pub fn point(&self, site: usize) -> Detached {
         let Mapping { data, setup, .. } = &*self.mapping;
-        let [x, y, z] = data.sites.precise_point(site);
+        let [x, y, z, fourth] = data.sites.placed(site);
         let (noise, kind) = (setup.covariance.own_noise(&data.sites, site), data.sites.kind(site));
-        [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, noise, kind as f64]
+        [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, noise, kind as f64, fourth.hi, fourth.lo]
     }
 
     /// What the batches of a node read in full, as sorted numbers from [`wanted`].
@@ -151,16 +151,16 @@ impl Parcels {
     fn diagonal(&self, frame: &Frame) -> f64 {
         let [x, y, z] = frame.half_sides();
         let z = if self.mapping.data.sites.is_stacked() { z.min(x.max(y)) } else { z };
-        2.0 * (x * x + y * y + z * z).sqrt()
+        2.0 * (x * x + y * y + z * z + frame.half_of_fourth().powi(2)).sqrt()
     }
 
     /// About the greatest distance of any of these new sites from the data.
     fn depth(&self, new: &Sites, part: Half) -> f64 {
         let Mapping { data, frames, .. } = &*self.mapping;
         let of_target = |target: usize| {
-            let (own, point) = (Frame::around(new, target..target + 1), new.point(target));
+            let (own, point) = (Frame::around(new, target..target + 1), new.placed(target));
             let square =
-                |site| izip!(data.sites.point(site), point).map(|(a, b)| (a - b) * (a - b)).sum::<f64>();
+                |site| izip!(data.sites.placed(site), point).map(|(a, b)| (a.hi - b.hi).powi(2)).sum::<f64>();
             let by_gap = frames.iter().map(|(sites, frame)| (frame.gap(&own), sites));
             by_gap.sorted_by(|a, b| a.0.total_cmp(&b.0)).fold(f64::INFINITY, |least, (gap, sites)| {
                 match gap < least {
