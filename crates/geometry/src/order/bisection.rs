@@ -5,9 +5,8 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 use tile::PANEL;
 
-use super::days::Clock;
 use crate::paged::CHUNK;
-use crate::sites::{Bounds, Placing, Sites, Slab, Stack};
+use crate::sites::{Bounds, Sites, Slab, Stack};
 
 /// No node has fewer sites than this, so the order within such a part does not matter to a gang.
 const SMALLEST_ON_PATH: usize = 1_024;
@@ -148,19 +147,12 @@ pub(crate) struct Bisection {
     stack: Option<Stack>,
     /// The cuts take the few sites outside this to lie on it. One wrong height would otherwise have a layer cut into sheets.
     slab: Option<Slab>,
-    /// Only if the sites have times.
-    clock: Option<Clock>,
 }
 
 impl Bisection {
-    pub fn new(
-        sites: usize,
-        unit: usize,
-        placing @ Placing { stack, .. }: Placing,
-        slab: Option<Slab>,
-    ) -> Self {
+    pub fn new(sites: usize, unit: usize, stack: Option<Stack>, slab: Option<Slab>) -> Self {
         let piece = if unit < CHUNK { sites.next_power_of_two().max(CHUNK) } else { unit.min(LARGEST_PIECE) };
-        Self { unit, piece, stack, slab: slab.filter(|_| stack.is_none()), clock: Clock::of(placing) }
+        Self { unit, piece, stack, slab: slab.filter(|_| stack.is_none()) }
     }
 
     /// A box as the cuts take it to be.
@@ -201,13 +193,6 @@ impl Bisection {
     fn sort_small(&self, cell: &mut [Site], axis: usize) {
         if cell.len() <= PANEL {
             return bisect(cell, &|sites| self.first_half(sites));
-        }
-        let cut = self.first_half(cell.len());
-        if self.clock.is_some_and(|clock| clock.parts_days(cell, cut)) {
-            for half in <[_; 2]>::from(cell.split_at_mut(cut)) {
-                self.sort_small(half, longest_axis(&self.flattened(bounds_of(half))));
-            }
-            return;
         }
         let halves = self.halves(cell, Direction::Along { axis, is_reversed: false });
         for (turn, (half, bounds)) in turns(axis, [halves[0].1, halves[1].1]).into_iter().zip(halves) {
@@ -278,7 +263,7 @@ fn longest_axis(bounds: &Bounds) -> usize {
 
 /// A total order, so that the halves do not depend on how a selection breaks ties.
 #[inline]
-pub(super) fn compare(a: &Site, b: &Site, axis: usize) -> Ordering {
+fn compare(a: &Site, b: &Site, axis: usize) -> Ordering {
     let (x, y) = (a.point[axis], b.point[axis]);
     if x != y {
         return std::hint::select_unpredictable(x < y, Ordering::Less, Ordering::Greater);

@@ -7,7 +7,6 @@
 
 mod basis;
 mod bisection;
-mod days;
 mod halving;
 mod hierarchy;
 mod maximin;

@@ -260,7 +260,7 @@ impl Record for Plan {
         let bisection = Bisection::new(
             sites,
             Hierarchy::sites_in_cell(levels),
-            counted.placed.unwrap_or_default(),
+            counted.placed.and_then(|it| it.stack),
             counted.slab,
         );
         let region = Region { is_merged: counted.is_merged, sides: Vec::new() };
