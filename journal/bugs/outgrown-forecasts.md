@@ -25,22 +25,7 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 - The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
 - A screening goes without a [hold-out](../decisions/hold-outs.md) that is too large, and no warning says so. That is from reading: on three tight nodes, with up to 4,000 wild rows, all were still flagged.
 - A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
-- Draws, leaving out whole sites, screening, models in time and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
-  For a model in time we [traced what is lacking](#a-model-in-time), and wrote no code. The others need algorithms that work by pieces.
-  The case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
+- Draws, leaving out whole sites, screening and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
+  They need algorithms that work by pieces. A model in time [now has a stored form](../decisions/space-and-time.md), and its case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
 - A run gives its memory up to another analyst [only in its first half](long-run-keeps-its-memory.md).
 - Small writes to the ledger have no share.
-
-## A model in time
-
-**In the plane** the placed rows are a solid, which the stored form already takes. Four things are lacking, all in `crates/geometry`:
-
-- A column of times in `stored/rows.rs`. Merging by time would follow, since `MarkedSites::first_repeats` compares them.
-- A fifth axis for the buckets, or a station's whole series falls into one. Time must be scaled by a power of two, so that the gaps between buckets still bound the distances.
-- The largest and the smallest time in `Spread`, for `Extent::of_unseen` and `with_new`.
-- `Form::first_sites` and `Census::take` take two axes for a surface.
-
-**On the sphere, or with a height, that would not help.** Such rows have a fourth coordinate. The far field has three (`Regions::if_possible`), so the check multiplies by every entry, and that reads all the sites on every node.
-The order's chart (`sites/shell.rs`) and the samples that travel (`sites/storing.rs`) have no stored form either. So it takes a far field in four dimensions, with a new bound.
-
-The plane cannot simply go first. Neither the ledger nor `plan --sites` knows a dataset's axes. Both would accept longitudes and latitudes at the plane's price, and the cluster would refuse them later.

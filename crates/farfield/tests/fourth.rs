@@ -1,5 +1,6 @@
 //! Among four coordinates nothing is interpolated, and a gap along the fourth counts as any other.
 
+#[expect(dead_code, reason = "it has its own layout")]
 mod common;
 
 use std::sync::Arc;

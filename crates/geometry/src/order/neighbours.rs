@@ -347,10 +347,10 @@ mod tests {
         let placed =
             MarkedSites::at_times(Sites::from_points((0..8_192).map(place)), Some(times)).place(&metric);
         let Hierarchy { sites, levels, .. } = Hierarchy::new(&placed.unwrap(), 3);
-        let (level, day) =
-            (crate::Level::new(levels[0].clone(), -1.0), |cell: usize| sites.point(cell * PANEL)[2]);
+        let level = crate::Level::new(levels[0].clone(), -1.0);
+        let days = |cell: u32| (cell as usize * PANEL..).take(PANEL).map(|site| sites.point(site)[2]);
         for cell in 0..level.count() {
-            assert!(level.neighbours(cell..cell + 1).any(|it| day(it as usize) != day(cell)), "{cell}");
+            assert!(!level.neighbours(cell..cell + 1).flat_map(days).all_equal(), "{cell}");
         }
     }
 

@@ -51,7 +51,8 @@ mod tests {
         let globe = Sites::from_lon_lat(places);
         let points = globe.points().zip(0..).map(|([x, y, z], site)| [x, y, f64::from(site % 7) * 500.0, z]);
         let sites = Sites::from_placed(points.map(|point| point.map(Twofold::from)), Blur::default());
-        let ordered = Hierarchy::new(&sites.in_shell(), 1).sites;
+        let period = crate::Bounds::of(sites.points().map(|point| [point[2]])).corners().map(|[time]| time);
+        let ordered = Hierarchy::new(&Sites { shell: Some(super::Shell::round(period)), ..sites }, 1).sites;
         assert!(
             (0..ordered.len()).all(|site| ordered.squared_distance(site, site / 16 * 16).sqrt() < 6_000.0)
         );

@@ -31,7 +31,8 @@ const MODELS: [&str; 13] = [
 fn case(features: &str, sites: usize) -> (String, Request) {
     let (has, mut rng) = (|feature| features.contains(feature), ChaCha8Rng::seed_from_u64(1));
     let mut csv = String::from(if has("sphere") { "lon,lat" } else { "x,y" })
-        + ",value,height,noise,day,kind,group,time\n";
+        + ",value,height,noise,day,kind,group"
+        + if has("time") { ",time\n" } else { "\n" };
     let places = Vec::from_iter((0..sites).map(|_| rng.random::<[f64; 2]>()));
     for row in 0..if has("stations") { 2 * sites } else { sites } {
         let site = if row < sites { row } else { rng.random_range(0..sites) };
@@ -40,7 +41,8 @@ fn case(features: &str, sites: usize) -> (String, Request) {
         let wild = if has("flagged") && row % 500 == 0 { 1e6 } else { 1.0 };
         let value = 4.0 + (9.0 * x).sin() * (5.0 * y).cos() + height + error * wild;
         let (noise, kind) = (0.1 * noise * wild * wild, if row % 7 == 3 { "cheap" } else { "reference" });
-        csv += &format!("{x},{y},{value},{height},{noise},{},{kind},{},{}\n", site % 2, site % 3, site % 5);
+        csv += &format!("{x},{y},{value},{height},{noise},{},{kind},{}", site % 2, site % 3);
+        csv += &if has("time") { format!(",{}\n", site % 5) } else { "\n".into() };
     }
     let name = if has("anisotropic") {
         "matern,anisotropic"

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use covariance::Covariance;
 use farfield::{ErrorBound, Operator, Outline, Tree};
-use geometry::stored::{Form, Kinds, Life, Survey};
+use geometry::stored::{FEWEST_STORED, Form, Kinds, Life, Survey};
 use problem::request::Product;
 use problem::setup::Setup;
 use problem::{Cached, Ordered, Problem};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 /// Below this many sites every entry is the cheaper, and nothing is counted.
 pub(crate) const FEWEST_SITES: usize = 10_000;
-/// From this many sites on a surface, or in space and time, the far field is the cheaper, whatever the model. A count would make every node
+/// From this many sites on a surface the far field is the cheaper, whatever the model. A count would make every node
 /// fetch sites from all over the dataset.
 const MOST_COUNTED: usize = 100_000;
 /// The far field takes this many times as long as its pairs' multiply-adds would, beside a product by every entry.
@@ -98,9 +98,10 @@ impl Regions {
             Operator::new(self.tree.clone(), covariance.clone(), tolerance, vectors)
                 .map_or(f64::INFINITY, |it| it.cost_for_a_site())
         };
-        let (is_surface, vectors) =
-            (sites.are_on_surfaces() || sites.are_timed(), [setup.vectors(), setup.data_vectors()]);
-        is_surface && n >= MOST_COUNTED
+        let (is_surface, vectors) = (sites.are_on_surfaces(), [setup.vectors(), setup.data_vectors()]);
+        // In time the two cost about the same from there, and every entry would have each node read all the sites.
+        sites.are_timed() && n >= FEWEST_STORED
+            || is_surface && n >= MOST_COUNTED
             || OVERHEAD * tolerances.into_iter().zip(vectors).map(cost).sum::<f64>()
                 < n as f64 * (EVERY_ENTRY + vectors[0] as f64)
     }
