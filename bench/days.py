@@ -48,14 +48,14 @@ def measure(options: argparse.Namespace, case: str) -> str:
     in_time = ["--covariance", "spacetime", "--with", f"time_range={time_range}"]
     with tempfile.TemporaryDirectory() as folder:
         if kind == "co2":
-            paths, model = [options.co2], [*IN_SPACE, "--range", "325", "--noise-sd", "value_sd", "--intercept"]
+            paths, model = [options.co2], [*IN_SPACE, "--range", "325", "--noise-sd", "value_sd"]
             in_time += ["--time", "day"]
         else:
             paths, model = [Path(folder, "rows.csv"), Path(folder, "reversed.csv")], [*IN_SPACE, "--range", "60"]
             draw(options, kind, model + in_time, paths[0])
         how = ["--nodes", "1", "--memory", options.memory, "--json"]
         plan = json.loads(run(options.binary, "plan", paths[0], *model, *in_time, *how)[0])
-        how += ["--threads", str(options.threads)]
+        how += ["--threads", str(options.threads)] + ["--intercept"] * (kind == "co2")
         _, alone = run(options.binary, "loglik", paths[0], *model, *how)
         runs = [run(options.binary, "loglik", path, *model, *in_time, *how) for path in paths]
     answers: list[dict[str, Any]] = [json.loads(printed) for printed, _ in runs]

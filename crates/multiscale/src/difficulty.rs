@@ -14,6 +14,8 @@ const BLOCKS: usize = 48;
 const VOTERS: usize = 5;
 /// Levels tried. One block of a higher one stands on most of the sites, and all of them are little of the work.
 const LEVELS: usize = 3;
+/// The blocks and the levels in a solid in time, where one block above the finest level takes seconds by itself.
+const IN_TIME: [usize; 2] = [16, 2];
 /// The variables in a regression of the benchmark cases, to which the forecast's constants are fitted.
 const USUAL_ORDER: f64 = 540.0;
 /// A mixed block takes as long as another with this many times its variables, since they reach further.
@@ -33,9 +35,10 @@ pub(super) fn measure(
         Difficulty { is_in_space, is_cloud, is_in_time: basis.is_solid_in_time, probes, ..Difficulty::USUAL };
     let (mut workspace, mut unexplained) = (Workspace::default(), 0.0);
     workspace.suit(basis.is_solid_in_time && shape.n >= geometry::stored::FEWEST_STORED);
-    for level in 0..shape.levels.min(LEVELS) {
+    let [most_blocks, levels] = if basis.is_solid_in_time { IN_TIME } else { [BLOCKS, LEVELS] };
+    for level in 0..shape.levels.min(levels) {
         let (blocks, mut cost) = (shape.blocks_in(level), 0.0);
-        let tried = (BLOCKS >> (2 * level)).clamp(1, blocks);
+        let tried = (most_blocks >> (2 * level)).clamp(1, blocks);
         for block in (0..tried).map(|nth| (2 * nth + 1) * blocks / (2 * tried)) {
             let regression = Regressor::new(
                 &Maker { matrix, readers: None }.view(level),

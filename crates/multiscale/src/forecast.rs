@@ -19,10 +19,10 @@ const EXPANDING: f64 = 2.0e6;
 /// All the arithmetic takes this many times as long if the sites are not in a plane.
 const IN_SPACE: f64 = 1.2;
 /// The same in a solid in time, where most of a regression's time goes on candidates.
-const IN_TIME: f64 = 2.0;
+const IN_TIME: f64 = 2.4;
 /// The entries within a few dozen ranges of a site take this many flops there, for the near pairs and the product, if the dataset has
 /// the second number of sites. That goes with the root of the sites, until with the third number its edges cease to matter.
-const WITHIN_REACH: [f64; 3] = [7e6, 200e3, 800e3];
+const WITHIN_REACH: [f64; 3] = [11e6, 200e3, 800e3];
 /// Each derivative that is generated adds this share to the time.
 const DERIVING: f64 = 0.5;
 /// A node's *halo* is what it reads round its own sites. For one with `m` sites, that is as much as this many times the
@@ -75,6 +75,10 @@ const HALO_COPIES: f64 = 1.3;
 const CLOUD_BYTES: f64 = 200e6;
 /// Fewer sites than these take less, in proportion.
 const CLOUD_SITES: f64 = 6e3;
+/// What a solid in time takes besides for each site: its near pairs, and the values that wait in the product.
+const IN_TIME_BYTES: f64 = 6e3;
+/// A node's halo there is dozens of ranges wide. It takes so many bytes for each of up to so many sites.
+const IN_TIME_HALO: [f64; 2] = [1.5e3, 600e3];
 
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(super) fn cost(
@@ -101,12 +105,15 @@ pub(super) fn cost(
     };
     // Beyond that share a root is below its tangent.
     let shared = shared + copy * HALO / LARGE_SHARE.sqrt() * (1.0 - LARGE_SHARE / n).max(0.0);
+    let [in_time, its_halo] = [IN_TIME_BYTES * n, IN_TIME_HALO[0] * n.min(IN_TIME_HALO[1])]
+        .map(|bytes| bytes * f64::from(difficulty.is_in_time));
     Cost {
         seconds: coarse.seconds(machine, sweep_flops(vectors), USUAL_LEGS)
             + seconds(shape, machine, vectors, difficulty, &product),
         bytes_moved: coarse.bytes_moved() + bytes_moved(shape, vectors, &product),
-        bytes: shared * denser + BASIS_BYTES * n,
+        bytes: shared * denser + BASIS_BYTES * n + in_time,
         bytes_per_node: copy * reached.min(1.0)
+            + its_halo
             + own_pairs
             + workspace_bytes(n)
             + if difficulty.is_cloud { CLOUD_BYTES * (n / CLOUD_SITES).min(1.0) } else { 0.0 },

@@ -45,9 +45,12 @@ pub(crate) struct Rule {
 }
 
 impl Rule {
-    /// Nothing if some sites of the two blocks are too close.
+    /// Nothing if some sites of the two blocks are too close, or have a fourth coordinate.
     #[cold]
     fn new(sites: &Sites, blocks: [usize; 2]) -> Option<Self> {
+        if sites.has_fourth() {
+            return None;
+        }
         let [rows, columns] = blocks.map(|block| sites.parts_in(block * BLOCK..(block + 1) * BLOCK));
         let Aligned(numbers) = &mut Aligned([[0.0; BLOCK]; BLOCK]);
         let [least, most] = match sites.parts_used() {
