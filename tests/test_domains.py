@@ -50,7 +50,9 @@ def test_a_whole_fit_on_sixteen_nodes_stays_within_a_small_memory_and_moves_few_
             assert sum(report["bytes_moved"].values()) < 8_000 * SITES
             # Admission leaves out a node that a busy machine gives far less of a core than the median's.
             assert report["nodes"] > NODES / 2
-        widest = cluster.evaluate(cluster.new_fit(cluster.upload(data.read_bytes())), evaluation["parameters"], **WIDEST)["report"]
+        widest = cluster.evaluate(
+            cluster.new_fit(cluster.upload(data.read_bytes())), evaluation["parameters"], **WIDEST
+        )["report"]
         assert (widest["nodes"], widest["attempts"], widest["method"]) == (NODES, 1, "multiscale")
         assert sum(widest["bytes_moved"].values()) < 8_000 * SITES
         assert sites_held(cluster)[NODES // 2] < 0.8 * SITES, sites_held(cluster)
@@ -123,6 +125,21 @@ def test_no_node_holds_half_the_rows_of_a_richer_model(name, tmp_path):
         answer = cluster.evaluate(fit, MODEL | parameters, nodes=NODES, **queries, **fields)
         assert (answer["report"]["nodes"], answer["report"]["retries"]) == (NODES, [])
         assert 0 < sites_held(cluster)[-1] < len(table) / 2, sites_held(cluster)
+
+
+@pytest.mark.parametrize(("axes", "unit", "reach"), [(["x", "y"], 1, 0.005), (["lon", "lat"], 10, 5.5)])
+def test_no_node_holds_half_the_rows_of_a_model_in_time(axes, unit, reach, tmp_path):
+    sites, rng = 163_840, np.random.default_rng(2)
+    table = pd.DataFrame(unit * rng.random((sites, 2)) * [32, 0.5], columns=axes)
+    table = table.assign(time=rng.integers(4, size=sites), value=rng.standard_normal(sites))
+    header, *rows = table.to_csv(index=False).encode().splitlines(keepends=True)
+    with Cluster(NODES, tmp_path, flags=["--memory", "2GiB", "--", "--failure-timeout", "60"]) as cluster:
+        fit = cluster.new_fit(upload(cluster, split(4, header, rows)))
+        new = {axes[0]: [3.0 * unit], axes[1]: [0.25 * unit], "time": [1.0]}
+        model = MODEL | {"range": reach, "time_range": 0.07}
+        answer = cluster.evaluate(fit, model, nodes=NODES, covariance="matern,spacetime", mean={}, predict=new)
+        assert (answer["report"]["nodes"], answer["report"]["retries"]) == (NODES, [])
+        assert 0 < sites_held(cluster)[-1] < sites / 2, sites_held(cluster)
 
 
 def test_many_rows_at_few_stations_are_counted_only_once(tmp_path):
