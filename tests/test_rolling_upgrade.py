@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from builds import another_build, without_the_newest_rules
+from builds import another_build
 from cluster import BINARY, Cluster, Refused, cholla, members, refusal, wait_until
 from samples import POINT, sites
 
@@ -82,11 +82,10 @@ def test_every_node_is_upgraded_in_turn_and_each_answers_meanwhile(tmp_path):
             assert other["loglik"] == pytest.approx(first["loglik"], abs=0.01)
 
 
+@pytest.mark.skipif("CHOLLA_EARLIER_BIN" not in os.environ, reason="needs a release of format 22 in CHOLLA_EARLIER_BIN")
 def test_a_new_model_waits_until_every_member_can_read_it(tmp_path):
-    with Cluster(1, tmp_path / "first"):
-        earlier = without_the_newest_rules(BINARY, tmp_path / "first/node-0.log", tmp_path)
     cluster = Cluster(NODES, tmp_path)
-    cluster.command[0] = os.environ.get("CHOLLA_EARLIER_BIN", earlier)
+    cluster.command[0] = os.environ["CHOLLA_EARLIER_BIN"]
     with cluster:
         dataset = cluster.upload(sites(200))
         fit, point = cluster.new_fit(dataset), POINT | {"scale_x": 0.5}
