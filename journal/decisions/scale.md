@@ -49,7 +49,11 @@ NO2's score on this very hold-out,** so that one is somewhat flattered. Argo's m
 
 On 290 simulated datasets of 500 sites, half with known noise and REML, the 95% intervals of two slopes covered 93.8% and 96.6%. Their standardized errors had deviations of 0.95 to 1.02.
 
-A fit of 800,000 clustered sites with two terms, on the stored form, found 1.0001 ± 0.0025 and 0.5004 ± 0.0012 for slopes of 1 and 0.5.
+A fit of 800,000 clustered sites with two terms, on the stored form, found 1.0001 ± 0.0024 and 0.5004 ± 0.0012 for slopes of 1 and 0.5. It took 3 evaluations and 279 core-seconds, against 2 and 204
+for the same field without a scale: single runs on three cores of a busy machine.
+
+At first it took 7 and 601. The warm start made one pass over all the sites and then one unseen step, which ended at a range of 0.029 for 0.051. Without an intercept it did not; we have not found out why.
+With a scale the last round now climbs until it expects to gain under 0.5, which takes a few seconds more.
 
 ## The warning about uneven coverage
 

@@ -187,7 +187,7 @@ impl Search {
                 .find(|it| it.height() >= least)
                 .and_then(peak)?;
         }
-        for round in &Round::all(count)[1..] {
+        for round in &Round::all(count, &space.guess)[1..] {
             climbs = approximation.climb(round, &[start], space);
             start = peak(&climbs[0])?;
         }
@@ -290,7 +290,7 @@ impl Approximation<'_> {
             return (peaks, faint);
         }
         let (count, mut climbs) = (self.blocks.count(), peaks);
-        let mut rounds = Round::all(count);
+        let mut rounds = Round::all(count, &space.guess);
         if count <= FIRST_ROUND.blocks && space.guess.metric().is_euclidean() {
             rounds.truncate(1);
         }
@@ -330,10 +330,12 @@ impl Round {
         count.min(LAST_ROUND.blocks) / 8
     }
 
-    /// For this many blocks.
-    fn all(count: usize) -> Vec<Self> {
+    /// For this many blocks, and such a model.
+    fn all(count: usize, model: &Model) -> Vec<Self> {
         let between = Self { blocks: Self::eighth(count), tolerance: 30.0, ..LAST_ROUND };
         match count > MANY_BLOCKS {
+            // One unseen step from the sample's peak was found to overshoot (journal/decisions/scale.md).
+            true if model.has_scale() => vec![FIRST_ROUND, between, LAST_ROUND],
             // Such a sample leaves about 14 to gain.
             true => vec![FIRST_ROUND, between, Self { tolerance: 50.0, ..LAST_ROUND }],
             false => vec![FIRST_ROUND, LAST_ROUND],
