@@ -55,6 +55,8 @@ for the same field without a scale: single runs on three cores of a busy machine
 At first it took 7 and 601. The warm start made one pass over all the sites and then one unseen step, which ended at a range of 0.029 for 0.051. Without an intercept it did not; we have not found out why.
 With a scale the last round now climbs until it expects to gain under 0.5, which takes a few seconds more.
 
+With `local(0.01)`, the first evaluation of those sites took 56 s on the same cores, of which 15 to 35 s went on preparing the data.
+
 ## The warning about uneven coverage
 
 Errors at nearby rows are correlated, so a binomial test of coverage by region would warn about every smooth field. We cut the map into
