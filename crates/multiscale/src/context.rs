@@ -73,8 +73,10 @@ impl Context {
         };
         let matrix = matrix_of(setup.centred(), allowed)
             .with_rough_witnesses(setup.surely_allowed(shape.n, budget), setup.noise.least);
-        let shape =
-            Shape { has_early_patches: setup.predictors.is_kept() && matrix.has_expansions(), ..shape };
+        // With a small share, it gains more to keep all the finest patches for last, when an idle node can borrow them.
+        let has_early_patches =
+            setup.predictors.is_kept() && matrix.has_expansions() && !shape.bands_go_first();
+        let shape = Shape { has_early_patches, ..shape };
         let derivatives = setup
             .derivatives()
             .map(|(term, by)| {
