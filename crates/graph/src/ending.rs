@@ -95,7 +95,8 @@ struct Counters {
 }
 
 impl TaskClass<1> for Counters {
-    type Task = ();
+    /// Whether it looks at the seals.
+    type Task = bool;
     /// How many tasks had run when the seals were found intact.
     type State = Option<u64>;
 
@@ -136,16 +137,19 @@ impl TaskClass<1> for Counters {
         step + 1 < self.steps(at)
     }
 
-    fn plan(&self, at @ [node]: [usize; 1], step: usize, _: &[&Summary]) -> Plan<()> {
+    fn plan(&self, at @ [node]: [usize; 1], step: usize, _: &[&Summary]) -> Plan<bool> {
         let is_early_look = step + 2 == self.steps(at) && !self.last_tasks[node].is_empty();
-        if is_early_look || step + 1 == self.steps(at) { Plan::RunOn((), Reads::new()) } else { Plan::Skip }
+        Plan::RunOn(is_early_look || step + 1 == self.steps(at), Reads::new())
     }
 
     fn bytes(&self, _: [usize; 1], _: Form<Precision>, _: &Summary) -> u64 {
         0
     }
 
-    fn run(&self, node: &Node, at: [usize; 1], intact_at: &mut Option<u64>, steps: &[Step<()>]) -> Ran {
+    fn run(&self, node: &Node, at: [usize; 1], intact_at: &mut Option<u64>, steps: &[Step<bool>]) -> Ran {
+        if !steps.iter().any(|step| *step.task) {
+            return Ok(None);
+        }
         let uses = node.uses.settled();
         let is_intact = uses.is_some() && uses == *intact_at || self.trusted.is_intact();
         if steps.iter().all(|step| step.index + 1 < self.steps(at)) {
@@ -323,8 +327,9 @@ mod tests {
         graph.add(Damaging(trusted.clone()));
         let memory = Allowance::new(Pool::new(u64::MAX, 1, Ceiling::NONE), 0);
         let kernels = Kernels::new(Arc::new(graph), memory, Tally::default);
-        let run = |tile, index, state| {
-            let step = ptg::Step { index, task: Task::Run(Arc::new(())), operands: Default::default() };
+        let run = |tile: Tile, index, state| {
+            let task = Task::Run(if tile.class == Class::Tally { Arc::new(true) } else { Arc::new(()) });
+            let step = ptg::Step { index, task, operands: Default::default() };
             let outcome = kernels.run(Stint { tile, state, steps: vec![step] });
             kernels.note_time(tile, 1.0);
             outcome
