@@ -81,7 +81,7 @@ wake-ups with cold caches, and those threads also prepare each run. A byte is pa
 
 The target was 5,000 parcels, and **it is missed.** With one parcel for each pair of nodes and each stage in which they talk, this graph would still take about 6,500.
 
-- Bands are still pulled, which is about 1,100 parcels and three round trips. Their slices depend on both the owner's list of pairs and the reader's predictors.
+- Bands were still pulled, which took about 1,100 parcels and three round trips. They are [ordered now](idle-time.md).
 - A node hears from some 24 others about branches at every point, though it needs little from them. It hears from as many about probes, and half of those have nothing for it.
 - Kriging weights are pulled, and so is all that the other methods send.
 - We did not try to give the socket threads precedence over a worker on the same core.

@@ -39,7 +39,7 @@ A first point pays one such round. On 14 local nodes at 200,000 sites, with four
 
 - A fit within a quarter of its fair share keeps its survivors. If another lacks nodes, as few gangs as possible give some up, evenly spaced.
 - A spare node takes a lost one's place and share at once. Any other gain `g` has its chance once in `1/g` points, as in renting skis. That needs no state.
-- Shares follow the same rule, for the overload of the worst member beyond 1.2.
+- Shares followed the same rule, for the overload of the worst member beyond 1.2. They [now change sooner](idle-time.md).
 - A new leader reads the gangs off the runs in the record.
 - A wide first point is recalled for up to 4 s if others arrive who would share its nodes for longer than it has run. It was an eighth of its work on a node, or 0.15 s.
 
