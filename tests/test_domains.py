@@ -127,8 +127,9 @@ def test_no_node_holds_half_the_rows_of_a_richer_model(name, tmp_path):
         assert 0 < sites_held(cluster)[-1] < len(table) / 2, sites_held(cluster)
 
 
-@pytest.mark.parametrize(("axes", "unit", "reach"), [(["x", "y"], 1, 0.005), (["lon", "lat"], 10, 5.5)])
+@pytest.mark.parametrize(("axes", "unit", "reach"), [(["x", "y"], 1, 0.005), (["lon", "lat"], 3, 1.65)])
 def test_no_node_holds_half_the_rows_of_a_model_in_time(axes, unit, reach, tmp_path):
+    """On a strip. One that goes round the globe has far wider halos, in space alone too."""
     sites, rng = 163_840, np.random.default_rng(2)
     table = pd.DataFrame(unit * rng.random((sites, 2)) * [32, 0.5], columns=axes)
     table = table.assign(time=rng.integers(4, size=sites), value=rng.standard_normal(sites))

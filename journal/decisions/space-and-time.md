@@ -74,3 +74,12 @@ Handing one site in four up to the next level was no better.
 | A window five times as large | within the noise |
 | 16 directions | the same as 26 for moments; not tried for days |
 
+## What is left
+
+- **Ten million rows do not fit on 64 machines of 4 GiB.** We rehearsed with 640,000 rows of noise on 30 days, on four nodes of one thread. That passed at the first attempt, in 900 core-seconds, but a node with 160,000 rows peaked at 3.98 GB.
+  The forecast now charges for that. The large run was not made, and no dataset in time of over two million rows has been tried, where the search for predictors is confined.
+- **Nothing is interpolated among four coordinates.** With a long range on the sphere the time is quadratic and every node reads all the rows, which admission does not foresee.
+- **A band round the globe has wide halos.** Of 163,840 rows on 16 nodes, the fullest held 41,000 on a strip of 96 degrees, and 111,000 on one of 320, with a map. In space alone it held 70,000 of the latter.
+  The test in `test_domains.py` was first written with the longer strip, and failed. We guess that cuts by planes give a region two distant arcs.
+- The rank that the budget expects was measured on one family of parameters and on CO2. Where it is too hopeful, the check fails and a second attempt follows.
+- Solids without times still look in eight directions.
