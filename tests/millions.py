@@ -25,13 +25,17 @@ NODES = 26
 FALL = 45
 
 
-def draw(sites, model, seed):
-    """Returns the rings, values in the order of their sites, and the log-likelihood of those."""
+def layout(sites):
+    """The radii of the rings, and the sites on each."""
     radii = np.linspace(INNER, OUTER, round(math.sqrt(sites / ASPECT)))
-    count = 2 * round(sites / len(radii) / 2)
+    return radii, 2 * round(sites / len(radii) / 2)
+
+
+def through_factors(radii, model, spectrum, operation):
+    """Takes each frequency's row of a `spectrum` through a banded BLAS `operation` with its factor. Also returns the log-determinant."""
+    count = len(spectrum)
     half = count // 2 + 1
     squared_chords = 4 * np.sin(np.pi * np.arange(half) / count) ** 2
-    white = np.random.default_rng(seed).standard_normal((count, len(radii)))
     rings, nodes = len(radii), chebyshev.chebpts1(NODES)
     means = (INNER + OUTER + (OUTER - INNER) * nodes[:, None]) / 2
     # Column `a + b` has the weights of the nodes for rings `a` and `b`. The rest pads the band.
@@ -50,13 +54,35 @@ def draw(sites, model, seed):
         band = np.array([row[gap::2][:rings] for gap, row in enumerate(by_sum)])
         band[0] += model["nugget"]
         lower = linalg.cholesky_banded(band, lower=True, check_finite=False)
-        spectrum[both] = [linalg.blas.dtbmv(len(band) - 1, lower, white[it], lower=True) for it in both]
+        result[both] = [operation(len(band) - 1, lower, spectrum[it], lower=True) for it in both]
         return 2 * len(both) * math.fsum(np.log(lower[0]))
 
-    spectrum, diagonals = np.empty_like(white), in_threads(diagonal, radii - INNER)
-    logdets = in_threads(factor, range(half))
-    loglik = -(white.size * math.log(2 * math.pi) + math.fsum(logdets) + math.fsum(white.ravel() ** 2)) / 2
-    return Rings.concentric(radii, count), hartley(spectrum).T.ravel(), loglik
+    result, diagonals = np.empty_like(spectrum), in_threads(diagonal, radii - INNER)
+    return result, math.fsum(in_threads(factor, range(half)))
+
+
+def log_density(white, logdet):
+    return -(white.size * math.log(2 * math.pi) + logdet + math.fsum(np.square(white).sum(axis=1))) / 2
+
+
+def draw_values(sites, model, seed):
+    """Returns values, ring by ring, and their log-likelihood."""
+    radii, count = layout(sites)
+    white = np.random.default_rng(seed).standard_normal((count, len(radii)))
+    spectrum, logdet = through_factors(radii, model, white, linalg.blas.dtbmv)
+    return hartley(spectrum).T.ravel(), log_density(white, logdet)
+
+
+def loglik_of(values, sites, model):
+    """Of any values on the rings for so many `sites`."""
+    radii, count = layout(sites)
+    spectrum = np.ascontiguousarray(hartley(values.reshape(len(radii), count).T))
+    return log_density(*through_factors(radii, model, spectrum, linalg.blas.dtbsv))
+
+
+def draw(sites, model, seed):
+    """Returns the rings, values in the order of their sites, and the log-likelihood of those."""
+    return Rings.concentric(*layout(sites)), *draw_values(sites, model, seed)
 
 
 def main():

@@ -27,10 +27,10 @@ impl CoarseError {
         })
     }
 
-    /// The Frobenius norms of the expansions' errors and of the rounding errors. Times the norm of the inverse, which the
-    /// probes estimate, they bound the trace. That estimate includes the densities, so they are divided out here.
-    pub fn norms(all: &[Self]) -> [f64; 2] {
-        Self::sums(all, |square| square.density.powi(-2), 2).map(f64::sqrt)
+    /// The squared Frobenius norms of the expansions' errors and of the rounding errors. Times the norm of the inverse, which the
+    /// probes estimate, the norms bound the trace. That estimate includes the densities, so they are divided out here.
+    pub fn squared_norms(all: &[Self]) -> [f64; 2] {
+        Self::sums(all, |square| square.density.powi(-2), 2)
     }
 }
 

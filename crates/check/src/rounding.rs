@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Cast, PANEL, TARGET_PANELS};
 
 use super::probes::Probes;
-use super::{CoarseError, Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
+use super::{Group, Parts, ROUNDOFF, Setting, Sums, accumulate};
 
 /// Multiplying a matrix by an orthogonal one of order `k` adds at most `k + sqrt(k)` roundoffs of its Frobenius norm
 /// (Lemma 11). A cell's rotation has order 16, and is applied on both sides.
@@ -187,7 +187,7 @@ impl Unseen {
         let factor_at_worst = levels.last().map_or(error, rotated) * sites * inverse_norm;
         let [coarse_expansions, in_factor] = match remeasured.of_factor() {
             _ if !levels.is_empty() => {
-                let (norms, weighed) = (CoarseError::norms(&sums.coarse_errors), sums.coarse_weighed);
+                let (norms, weighed) = (sums.coarse_squares.map(f64::sqrt), sums.coarse_weighed);
                 [0, 1].map(|source| {
                     (inverse_norm * norms[source]).min(weighed.map_or(f64::INFINITY, |it| it[source]))
                 })

@@ -227,6 +227,7 @@ impl TaskClass<0> for Outcome {
                 tally: Tally::default(),
                 loads: Loads::default(),
                 choices: Vec::new(),
+                pieces: Vec::new(),
                 map: None,
             })
         };
@@ -235,6 +236,7 @@ impl TaskClass<0> for Outcome {
                 (first, Some(ending)) if step.index == 2 => ending.first = first.sums().cloned(),
                 (Summary::Sums(sums), _) => *ending = start(Ok(sums.clone())),
                 (Summary::Choice(choice), Some(ending)) => ending.choices.push(choice.clone()),
+                (Summary::Piece(piece), Some(ending)) => ending.pieces.push(piece.clone()),
                 // A patch may have failed after its sums were taken, when it was made again for a lost node.
                 (&Summary::Failed(failure), Some(ending)) if step.index >= 3 + self.nodes => {
                     ending.sums = ending.sums.clone().and(Err(failure));

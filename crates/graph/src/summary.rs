@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use check::Sums;
+use problem::pieces::Left;
 use problem::predictors::Choice;
 use serde::{Deserialize, Serialize};
 use tile::{Cast, Precision, Profile, Sealed};
@@ -46,6 +47,8 @@ pub enum Summary {
     Patch(Arc<Patch>),
     /// The predictors that a patch has chosen.
     Choice(Arc<Choice>),
+    /// The predictors of a node's patches, which stay on that node.
+    Piece(Arc<Left>),
     /// Covariances between these pairs of near cells, for other nodes to keep. Each comes with the words of its four records.
     Band(Arc<[([u32; 2], [u8; 4])]>),
     /// [Records](crate::Records) of so many words each.
@@ -152,8 +155,10 @@ pub struct Ending {
     pub tally: Tally,
     /// What each node's tiles took.
     pub loads: Loads,
-    /// Of every patch, if the predictors are to be kept.
+    /// Of every patch, if the predictors are to be kept whole.
     pub choices: Vec<Arc<Choice>>,
+    /// Of every node, if they are to be kept in pieces.
+    pub pieces: Vec<Arc<Left>>,
     /// The `Map` tile, if there is one. It is too large to be announced, and only its own node gives the verdict.
     #[serde(skip)]
     pub map: Option<Cast>,

@@ -71,6 +71,7 @@ classes! {
     PatchImages [patch] "check" "the images of patch {patch}";
     CoarseImages [t] "check" "block {t} of the coarse images";
     Choice [patch] "ending" "the predictors of patch {patch}";
+    Piece [node] "ending" "the predictors of node {node}";
 
     MeanSums [span] "product" "the sums for the mean on span {span}";
     MeanFit [] "product" "the first fit of the mean";

@@ -65,6 +65,7 @@ pub(super) struct Context {
 
 impl Context {
     pub fn new(setup: Arc<Setup>, basis: Arc<Basis>, shape: Shape, budget: f64, insists: bool) -> Self {
+        let shape = Shape { has_kept_predictors: setup.predictors.is_kept(), ..shape };
         let Aims { expansions: allowed, far_field } = setup.aims_with(shape.n, budget);
         let for_derivatives = DERIVATIVE_SLACK * allowed.min(far_field);
         let matrix_of = |covariance: &Arc<covariance::Covariance>, allowed| {
@@ -130,23 +131,32 @@ impl Context {
     /// Those who will read a level of the `nth` matrix, if they are known. They include a node's regressions. A derivative is
     /// read only for regressions that are finished.
     pub fn readers(&self, nth: usize, level: usize, node: usize) -> Option<&Readers> {
-        let Self { setup, shape, readers, .. } = self;
-        if !setup.predictors.is_kept() {
-            return (nth > 0).then_some(readers);
+        let (once, levels) = (&self.are_foreseen[node][level.min(1)], self.foreseen_with(level));
+        if !once.is_completed() && !self.has_predictors(node, levels.clone()) {
+            return (nth > 0).then_some(&self.readers);
         }
-        self.are_foreseen[node][level.min(1)]
-            .call_once(|| self.foresee(readers, node, if level == 0 { 0..1 } else { 1..shape.levels }));
-        Some(readers)
+        once.call_once(|| self.foresee(&self.readers, node, levels));
+        Some(&self.readers)
     }
 
-    /// The regressions of just one node at the shared levels, if their predictors are kept.
+    /// Whether the predictors of a node's patches in some `levels` are kept, and at hand.
+    fn has_predictors(&self, node: usize, mut levels: Range<usize>) -> bool {
+        let (predictors, shape) = (&self.setup.predictors, &self.shape);
+        predictors.is_kept()
+            && levels.all(|level| predictors.are_at_hand(level, shape.blocks_of_node(level, node)))
+    }
+
+    /// The regressions of just one node at the shared levels, if their predictors are kept and at hand.
     pub fn shared_readers(&self, node: usize) -> Option<&Readers> {
+        let slot = &self.shared_readers[node];
         let make = || {
             let readers = Readers::new(self.shape);
             self.foresee(&readers, node, FIRST_SHARED..self.shape.levels);
             readers
         };
-        self.setup.predictors.is_kept().then(|| self.shared_readers[node].get_or_init(make))
+        let known =
+            || self.has_predictors(node, FIRST_SHARED..self.shape.levels).then(|| slot.get_or_init(make));
+        slot.get().or_else(known)
     }
 
     /// Adds a node's kept predictors of some levels to the `readers`.
@@ -163,6 +173,19 @@ impl Context {
                 .patches_of_node(level, node)
                 .for_each(|patch| readers.add(patch, |block| quads(level, block)));
         }
+    }
+
+    /// The levels whose readers are listed together with those of this one.
+    pub fn foreseen_with(&self, level: usize) -> Range<usize> {
+        if level == 0 { 0..1 } else { 1..self.shape.levels }
+    }
+
+    /// Brings any pieces to hand that have the kept predictors of a node's patches in some `levels`. This may wait for other nodes.
+    pub fn fetch_predictors(&self, node: usize, mut levels: Range<usize>) -> Result<(), Failure> {
+        let Self { setup, shape, .. } = self;
+        let Some(depot) = setup.depot.as_deref() else { return Ok(()) };
+        let fetch = |level| setup.predictors.fetch(depot, level, shape.blocks_of_node(level, node));
+        if levels.all(fetch) { Ok(()) } else { Err(Failure::Unavailable) }
     }
 
     /// Takes note of the quads of each block of a finished patch, for its traces against the derivatives.

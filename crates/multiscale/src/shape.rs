@@ -58,6 +58,8 @@ pub(crate) struct Shape {
     pub(super) hosts: Hosts,
     /// Whether some patches of the finest level may go before all others. That changes no bit.
     pub(super) has_early_patches: bool,
+    /// Whether its regressions take the predictors of an earlier evaluation.
+    pub(super) has_kept_predictors: bool,
     /// See [`method::Job::is_confined`].
     pub(super) is_confined: bool,
 }
@@ -86,6 +88,7 @@ impl Shape {
             spans,
             hosts: Hosts::default(),
             has_early_patches: false,
+            has_kept_predictors: false,
             is_confined: false,
             tiling: Tiling::new(order, tile, nodes, grid(working), Arithmetic::Double),
         }

@@ -34,6 +34,7 @@ pub enum Service {
     Frontier,
     Push,
     Order,
+    Pieces,
 }
 
 impl Service {

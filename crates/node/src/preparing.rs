@@ -88,6 +88,7 @@ async fn prepare_within(
     if !node.anchors.supply(&node.ledger, (run, &lease.problem), &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
     }
+    attempt = attempt.with_depot(node.anchors.depot(&node.ledger, run));
     if run.width > 1 && !run.is_alike {
         attempt = attempt.on_unlike_kernels();
     }

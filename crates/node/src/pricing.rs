@@ -150,8 +150,8 @@ pub fn demand(attempt: &Attempt, n: usize, forecast: &Forecast) -> Demand {
         widths.find(|&nodes| forecast.seconds(nodes) * nodes as f64 * LEAST_EFFICIENCY <= alone);
     let work = (alone * 1e3) as u64 + sizes::milliseconds_for_mean(n, attempt.request());
     let [spread, on_each] = sizes::inputs(n, attempt);
-    let on_each = on_each + attempt.bytes_of_predictors(n);
-    let (bytes, bytes_per_node) = (bytes + spread, bytes_per_node + on_each);
+    let [in_pieces, whole] = attempt.bytes_of_predictors(n);
+    let (bytes, bytes_per_node) = (bytes + spread + in_pieces, bytes_per_node + on_each + whole);
     Demand {
         bytes,
         bytes_per_node,

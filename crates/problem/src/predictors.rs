@@ -7,6 +7,7 @@
 //! Kept predictors are only hints. The check trusts no selection, and a list that is not valid for its block is not used.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use covariance::Model;
@@ -14,6 +15,8 @@ use geometry::SIBLINGS;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::QUADS_IN_PANEL;
+
+use crate::pieces::{Depot, Label, Pieces};
 
 /// A loss is stored in this many bits, as the place of the nearest of the [`LOSSES`].
 const LOSS_BITS: u32 = 4;
@@ -53,6 +56,10 @@ impl OfBlock {
             gap << LOSS_BITS | LOSSES.windows(2).filter(|two| two[0] + two[1] <= 2 * exponent).count() as u32
         };
         Self(quads.sorted_by_key(|&(quad, _)| quad).map(pack).collect())
+    }
+
+    pub(crate) fn checksum(&self) -> u64 {
+        tile::checksum(&self.0)
     }
 
     /// Beside the useless ones, the losses of those that are not among the first add up to at most `spare`. Returns `None`
@@ -103,13 +110,15 @@ pub struct Choice {
 pub struct Predictors {
     /// For each level, the widest grain of a mixed block. A quad's number means the same only in the same basis.
     grains: Vec<f64>,
+    /// They have no blocks if the predictors are in pieces.
     levels: Vec<Vec<OfBlock>>,
+    pieces: Option<Pieces>,
 }
 
 impl Predictors {
     /// None as yet, in a basis with these `grains`.
     pub fn new(grains: Vec<f64>) -> Self {
-        Self { levels: vec![Vec::new(); grains.len()], grains }
+        Self { levels: vec![Vec::new(); grains.len()], grains, pieces: None }
     }
 
     /// With the choices of these `patches` in place of what their blocks had.
@@ -124,14 +133,25 @@ impl Predictors {
         self
     }
 
+    /// In the same basis, but in the pieces with these `labels`, none of which is at hand.
+    pub fn in_pieces(&self, labels: Vec<Label>) -> Self {
+        Self { pieces: Some(labels.into()), ..Self::new(self.grains.clone()) }
+    }
+
+    /// Those of their pieces, if they are in pieces.
+    pub fn labels(&self) -> Option<&[Label]> {
+        self.pieces.as_ref().map(Pieces::labels)
+    }
+
     /// How many blocks they are for.
     pub fn count(&self) -> usize {
-        self.levels.iter().map(Vec::len).sum()
+        self.levels.iter().map(Vec::len).chain(self.labels().into_iter().flatten().map(Label::count)).sum()
     }
 
     /// A hash of all their bits, which names them.
     pub fn checksum(&self) -> u64 {
-        let blocks = self.blocks().map(|block| tile::checksum(&block.0));
+        let pieces = self.labels().into_iter().flatten().map(|label| label.checksum);
+        let blocks = self.blocks().map(OfBlock::checksum).chain(pieces);
         tile::checksum(&blocks.chain([tile::checksum(&self.grains)]).collect_vec())
     }
 
@@ -190,7 +210,27 @@ impl Source {
     /// own.
     pub fn kept(&self, level: usize, block: usize) -> Option<(&OfBlock, f64)> {
         let Self::Kept { predictors, spare, .. } = self else { return None };
-        Some((predictors.levels.get(level)?.get(block)?, *spare))
+        let list = match &predictors.pieces {
+            Some(pieces) => pieces.get(level, block),
+            None => predictors.levels.get(level)?.get(block),
+        };
+        Some((list?, *spare))
+    }
+
+    /// Whether the predictors of some blocks of a level are kept, and [can be read](Self::kept) at once.
+    pub fn are_at_hand(&self, level: usize, blocks: Range<usize>) -> bool {
+        self.is_kept() && self.pieces().is_none_or(|pieces| pieces.are_at_hand(level, blocks))
+    }
+
+    /// Brings any pieces to hand that have their kept predictors. Returns false if one is lost.
+    pub fn fetch(&self, depot: &dyn Depot, level: usize, blocks: Range<usize>) -> bool {
+        self.pieces().is_none_or(|pieces| pieces.fetch(depot, level, blocks))
+    }
+
+    /// If the predictors are kept in pieces.
+    pub fn pieces(&self) -> Option<&Pieces> {
+        let Self::Kept { predictors, .. } = self else { return None };
+        predictors.pieces.as_ref()
     }
 
     /// If the predictors fix the basis: the model that its smooth variables are for, or none for polynomials.

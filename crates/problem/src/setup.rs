@@ -19,6 +19,7 @@ use tile::{Cast, Dense, Intact, Original, PANEL, Sealed, Twofold};
 
 use crate::aims::{Aims, Guess, rank};
 use crate::landmarks::Landmarks;
+use crate::pieces::Depot;
 use crate::predictors::Source;
 use crate::problem::{Ordered, Problem};
 use crate::request::Request;
@@ -83,6 +84,8 @@ pub struct Setup {
     pub rank: Option<f64>,
     /// Whether the regressions choose their predictors, or take those that a fit has kept.
     pub predictors: Source,
+    /// If those are kept in pieces, or are to be.
+    pub depot: Option<Arc<dyn Depot>>,
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
     pub deflated: usize,
     seed: [u8; 32],
@@ -160,6 +163,7 @@ impl Setup {
             aims: None,
             rank: None,
             predictors: Source::Chosen,
+            depot: None,
             deflated: 0,
             seed,
             has_odd_streams: false,
@@ -178,6 +182,7 @@ impl Setup {
             form: self.form.clone(),
             centred: self.centred().clone().into(),
             predictors: self.predictors.clone(),
+            depot: self.depot.clone(),
             gradient,
             by_parameter,
             generated,

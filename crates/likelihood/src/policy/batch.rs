@@ -49,7 +49,6 @@ impl Attempt {
     /// Whether it is expected to choose its predictors, and to hand them on.
     pub fn would_be_an_anchor(&self, rows: usize) -> bool {
         rows >= Experience::FEWEST_SITES
-            && self.size.stations.unwrap_or(rows) <= super::anchor::MOST_SITES
             && self.has_hierarchy()
             && self.request.targets(rows) == 0
             && self.wanted_predictors().is_none()

@@ -104,7 +104,9 @@ impl TaskClass<2> for Coarse {
             // A square's mirror image counts for nothing, unless it differs.
             entries += if i == j { of(r, c) + of(r, c) - of(c, r) } else { of(r, c) };
         }
-        let sums = Arc::new(Sums { unmatched: entries, coarse_errors, ..Sums::default() }.into());
+        let coarse_squares = CoarseError::squared_norms(&coarse_errors);
+        let sums =
+            Arc::new(Sums { unmatched: entries, coarse_errors, coarse_squares, ..Sums::default() }.into());
         finish(Summary::Checksummed { checksum, sums }, tile)
     }
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use check::{CoarseError, Sums, weigh_by_inverse};
+use check::{Sums, weigh_by_inverse};
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use graph::{Class, Stage, Summary};
 use problem::aims::Aims;
@@ -55,12 +55,15 @@ impl TaskClass<0> for CoarseErrors {
     }
 
     fn run(&self, _: &Node, []: [usize; 0], sums: &mut Sums, steps: &[Step<Self::Task>]) -> Ran {
-        steps.iter().flat_map(|step| step.task).for_each(|more| sums.add(more));
+        for more in steps.iter().flat_map(|step| step.task) {
+            sums.add(more);
+            sums.coarse_errors.extend_from_slice(&more.coarse_errors);
+        }
         if steps.iter().all(|step| step.index + 1 < self.steps([])) {
             return Ok(None);
         }
         let by_norm =
-            sums.sensitivity.inverse_norm() * CoarseError::norms(&sums.coarse_errors).iter().sum::<f64>();
+            sums.sensitivity.inverse_norm() * sums.coarse_squares.map(f64::sqrt).iter().sum::<f64>();
         let errors = Sums { coarse_errors: std::mem::take(&mut sums.coarse_errors), ..Sums::default() };
         // The aim of the expansions may have been loosened far beyond that error.
         let Aims { expansions, far_field } = self.0.setup.aims_with(self.0.shape.n, self.0.budget);

@@ -21,6 +21,7 @@
 //! | `CoarseResidual` | span                | its `Residual`                | the coarse variables, for the Defect sweep |
 //! | `PatchCheck`     | span                | its `Residual`, the `Patch`   | the check's sums over `U'` times that      |
 //! | `Choice`         |                     | its `Patch`                   | the predictors that it had to search for   |
+//! | `Piece`          | patch of the node   | that `Patch`                  | in place of those: the label of a piece    |
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
@@ -38,6 +39,7 @@ mod columns;
 mod images;
 mod patch;
 mod patch_check;
+mod piece;
 mod probes;
 mod residual;
 mod retrace;
@@ -80,7 +82,10 @@ pub(super) fn add_to(
     add_remeasuring(graph, context);
 
     let patches = patches_in_order(&shape);
-    if context.setup.predictors.are_handed_on() {
+    if let Some(depot) = &context.setup.depot {
+        graph.add(piece::Pieces(context.clone(), depot.clone()));
+        graph.choices.extend((0..shape.nodes).map(|node| Class::Piece.at([node])));
+    } else if context.setup.predictors.are_handed_on() {
         graph.add(choice::Choices(context.clone()));
         graph.choices.extend(patches.iter().map(|&patch| Class::Choice.at([patch])));
     }

@@ -129,6 +129,8 @@ impl TaskClass<1> for Patches {
         let Context { setup, basis, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
         let count = blocks.len();
+        let levels = if is_early(shape, patch) { 0..shape.levels } else { self.0.foreseen_with(level) };
+        self.0.fetch_predictors(self.home([patch]).node, levels)?;
         let maker = self.0.maker(0, patch);
         let (mut packed, mut quads, mut sums) =
             (Vec::new(), Vec::new(), Sums { overlooked: matrix.overlooked(), ..Sums::default() });

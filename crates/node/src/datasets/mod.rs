@@ -35,7 +35,7 @@ pub use disk::Disk;
 pub use files::{File, LARGEST_FILE, Named};
 pub use library::{Datasets, FOLDER};
 pub use parts::{Download, PART};
-pub(crate) use rows::Rows;
+pub(crate) use rows::{Rows, wait_for};
 pub use stored::Subscription;
 pub use upload::{Copies, Incoming};
 pub use view::View;

@@ -150,7 +150,7 @@ impl geometry::Source for Rows {
 }
 
 /// Blocks a thread that [may be interrupted](geometry::interruptible).
-pub(super) fn wait_for<T>(runtime: &Handle, future: impl Future<Output = T>) -> T {
+pub(crate) fn wait_for<T>(runtime: &Handle, future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);
     loop {
         geometry::checkpoint();

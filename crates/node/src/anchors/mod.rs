@@ -4,6 +4,10 @@
 //! The evaluation that chooses them is an *anchor*. The node that gets its verdict writes the predictors to its disk, and
 //! has two of the dataset's holders take a copy, or three if its disk is full. The answer lists those three. A node that runs a later evaluation fetches them once, through
 //! its gang, and keeps a copy too. If none can be had, the evaluation starts again and chooses its own.
+//!
+//! For a wide gang or a large dataset, that file has only the labels of the predictors' [`pieces`].
+
+mod pieces;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -18,9 +22,10 @@ use itertools::Itertools;
 use ledger::{Caller, Ledger, OwnerId, Role, Run};
 use likelihood::{Attempt, Cached, Predictors, Problem};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use transport::Endpoint;
+use transport::{Endpoint, Peer};
 
 use super::calls::{self, Question, Service};
 use super::datasets::{Datasets, File, Named};
@@ -31,7 +36,7 @@ const MOST_BYTES: u64 = 256 << 20;
 /// Each file is kept open. So they are at most this many, and take at most a sixteenth of the limit on open files.
 const MOST_FILES: u64 = 1_024;
 /// The most bytes that a file of predictors may have.
-const LONGEST: u64 = 32 << 20;
+const LONGEST: u64 = MOST_BYTES / 4;
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The answer to either is the file, if the node then has it.
@@ -63,6 +68,7 @@ pub struct Anchors {
     datasets: Arc<Datasets>,
     /// The most recently used first.
     files: Arc<Mutex<VecDeque<Kept>>>,
+    waiting: Arc<Mutex<pieces::Waiting>>,
 }
 
 struct Kept {
@@ -73,22 +79,27 @@ struct Kept {
 
 impl Anchors {
     pub fn start(endpoint: Endpoint, datasets: Arc<Datasets>) -> Self {
-        let anchors = Self { endpoint, datasets, files: Arc::default() };
+        let anchors = Self { endpoint, datasets, files: Arc::default(), waiting: Arc::default() };
         let own = anchors.clone();
         calls::answer(&anchors.endpoint, move |ask| own.clone().answer(ask));
+        let own = anchors.clone();
+        calls::answer(&anchors.endpoint, move |keep| own.clone().keep_piece(keep));
         anchors
     }
 
     /// Stores the predictors that a run has chosen, and returns the nodes that have them.
     pub async fn store(&self, ledger: &Ledger, run: &Run, predictors: Predictors) -> Vec<SocketAddr> {
-        let mut draft = self.datasets.draft();
-        let write = move || {
-            let bytes = postcard::to_stdvec(&predictors).expect("they are plain data");
-            draft.append(&bytes).map(|()| (predictors.checksum(), draft.finish()))
+        let predictors = match predictors.labels() {
+            None => predictors,
+            Some(labels) => match self.keep_pieces(ledger, run, labels).await {
+                Some(labels) => predictors.in_pieces(labels),
+                None => return Vec::new(),
+            },
         };
-        let Ok((checksum, file)) = blocking(write).await else { return Vec::new() };
-        let (file, from) = (self.datasets.publish(file).await, self.endpoint.me().address);
-        let own = self.keep(checksum, run.owner, &file).then_some(from);
+        let (checksum, predictors) = blocking(move || (predictors.checksum(), predictors)).await;
+        let Some(file) = self.write(move || postcard::to_stdvec(&predictors)).await else {
+            return Vec::new();
+        };
         // The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
         let first = timeout(TIMEOUT, ledger.file_of(&run.dataset, 0)).await.ok().and_then(Result::ok);
         let first = first.as_ref().unwrap_or(&run.dataset);
@@ -97,8 +108,30 @@ impl Anchors {
         let team = targets.iter().take(ledger::COPIES);
         let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
         let all = team.chain(first.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address);
-        let others = all.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
-        let take = || Ask::Take { checksum, owner: run.owner, file: file.named(), from };
+        self.share(checksum, run.owner, &file, all).await
+    }
+
+    async fn write(
+        &self,
+        encode: impl FnOnce() -> postcard::Result<Vec<u8>> + Send + 'static,
+    ) -> Option<File> {
+        let mut draft = self.datasets.draft();
+        let write = move || draft.append(&encode().expect("they are plain data")).map(|()| draft.finish());
+        Some(self.datasets.publish(blocking(write).await.ok()?).await)
+    }
+
+    /// Keeps a file, and has the further copies taken by the first of the `others`. Returns the nodes that have it.
+    async fn share(
+        &self,
+        checksum: u64,
+        owner: OwnerId,
+        file: &File,
+        others: impl Iterator<Item = SocketAddr>,
+    ) -> Vec<SocketAddr> {
+        let from = self.endpoint.me().address;
+        let own = self.keep(checksum, owner, file).then_some(from);
+        let others = others.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
+        let take = || Ask::Take { checksum, owner, file: file.named(), from };
         let copy = async |to| self.ask(to, take()).await.map(|_| to);
         join_all(others.map(copy)).await.into_iter().flatten().chain(own).collect()
     }
@@ -114,45 +147,61 @@ impl Anchors {
         let last = decoded.0.lock().take();
         let Some(likelihood::Wanted { seq, checksum }) = attempt.wanted_predictors() else { return Ok(true) };
         let mut supply = |predictors: Arc<Predictors>| {
-            let is_wanted = attempt.supply_predictors(predictors.clone());
+            // Each run fetches its pieces anew, and so takes their checksums again.
+            let unfetched = predictors.labels().map(|labels| Arc::new(predictors.in_pieces(labels.to_vec())));
+            let is_wanted = attempt.supply_predictors(unfetched.unwrap_or_else(|| predictors.clone()));
             *decoded.0.lock() = is_wanted.then_some(predictors);
             is_wanted
         };
         if last.filter(|_| self.find(checksum).is_some()).is_some_and(&mut supply) {
             return Ok(true);
         }
-        let mut will_do = async |file: File| {
-            let read = move || {
-                let mut bytes = Vec::new();
-                io::copy(&mut file.verified.reader(), &mut bytes).ok()?;
-                postcard::from_bytes::<Predictors>(&bytes).ok()
-            };
-            blocking(read).await.is_some_and(|predictors| supply(predictors.into()))
-        };
-        if let Some(file) = self.find(checksum)
-            && will_do(file).await
-        {
-            return Ok(true);
+        let is_wanted = |predictors: &Predictors| predictors.checksum() == checksum;
+        if let Some(predictors) = self.read_own(checksum, is_wanted).await {
+            return Ok(supply(predictors.into()));
         }
-        let owner = Caller { owner: run.analyst.clone(), role: Role::Analyst };
-        let holders =
-            records::holders_of_predictors(&ledger.evaluation(&owner, run.fit, seq, Duration::ZERO).await?);
+        let anchor = ledger.evaluation(&owner_of(run), run.fit, seq, Duration::ZERO).await?;
         let gang = run.survivors();
-        for sources in [holders, gang.iter().map(|peer| peer.address).collect()] {
-            // All are asked at once, so that a silent one delays nothing.
-            let has = |to| async move { Some((to, self.ask(to, Ask::Has { checksum }).await?)) };
-            let mut offers: FuturesUnordered<_> = sources.into_iter().map(has).collect();
-            while let Some(offer) = offers.next().await {
-                if let Some((from, named)) = offer.filter(|(_, (_, size))| *size <= LONGEST)
-                    && let Some(file) = self.datasets.fetch(named, from, &gang).await
-                    && will_do(file.clone()).await
-                {
-                    self.keep(checksum, run.owner, &file);
-                    return Ok(true);
-                }
+        for sources in
+            [records::holders_of_predictors(&anchor), gang.iter().map(|peer| peer.address).collect()]
+        {
+            if let Some(predictors) = self.read_from((checksum, run.owner), sources, &gang, is_wanted).await {
+                return Ok(supply(predictors.into()));
             }
         }
         Ok(false)
+    }
+
+    /// What this node keeps under a checksum, if that is sound.
+    async fn read_own<T: DeserializeOwned + Send + 'static>(
+        &self,
+        checksum: u64,
+        is_sound: impl Fn(&T) -> bool,
+    ) -> Option<T> {
+        decode(self.find(checksum)?).await.filter(is_sound)
+    }
+
+    /// The same from one of the `sources`, or through the rest of a `gang` that fetches it too. This node keeps a copy.
+    async fn read_from<T: DeserializeOwned + Send + 'static>(
+        &self,
+        (checksum, owner): (u64, OwnerId),
+        sources: Vec<SocketAddr>,
+        gang: &[Peer],
+        is_sound: impl Fn(&T) -> bool,
+    ) -> Option<T> {
+        // All are asked at once, so that a silent one delays nothing.
+        let has = |to| async move { Some((to, self.ask(to, Ask::Has { checksum }).await?)) };
+        let mut offers: FuturesUnordered<_> = sources.into_iter().map(has).collect();
+        while let Some(offer) = offers.next().await {
+            if let Some((from, named)) = offer.filter(|(_, (_, size))| *size <= LONGEST)
+                && let Some(file) = self.datasets.fetch(named, from, gang).await
+                && let Some(sound) = decode(file.clone()).await.filter(&is_sound)
+            {
+                self.keep(checksum, owner, &file);
+                return Some(sound);
+            }
+        }
+        None
     }
 
     async fn answer(self, ask: Ask) -> Option<Named> {
@@ -189,6 +238,19 @@ impl Anchors {
         }
         file.may_idle()
     }
+}
+
+async fn decode<T: DeserializeOwned + Send + 'static>(file: File) -> Option<T> {
+    let read = move || {
+        let mut bytes = Vec::new();
+        io::copy(&mut file.verified.reader(), &mut bytes).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    };
+    blocking(read).await
+}
+
+fn owner_of(run: &Run) -> Caller {
+    Caller { owner: run.analyst.clone(), role: Role::Analyst }
 }
 
 /// Which file must go, if any. Each has an owner and its bytes, and the most recently used is first.
