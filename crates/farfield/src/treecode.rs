@@ -4,6 +4,7 @@
 //! smaller boxes. A pair of boxes is interpolated if the proved error is small enough, and is cut in two otherwise.
 //!
 //! The data may come as several *roots*, each in halving order. A root that is never cut is read only through its moments.
+//! So is a distant group of roots, if they come in a [`Forest`] with groups.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -14,7 +15,8 @@ use geometry::{Half, Sites};
 use serde::Serialize;
 use tile::{Intact, PANEL, Sealed, Strided, add_matrix_product};
 
-use crate::{ErrorBound, Frame, Orders, Points, lebesgue, rank};
+use crate::forest::MEMBERS;
+use crate::{ErrorBound, Forest, Frame, Orders, Points, lebesgue, rank};
 
 /// The nodes along the longest side of a box.
 const ORDER: f64 = 17.0;
@@ -28,15 +30,43 @@ pub struct Treecode {
     sites: Arc<Sites>,
     covariance: Arc<Covariance>,
     bound: Option<ErrorBound>,
+    /// By their numbers in the forest, if there is one. The groups follow the roots.
     roots: Vec<Half>,
-    /// By [`Half::index`].
-    boxes: Vec<OnceLock<Sealed<Grid>>>,
-    moments: Vec<OnceLock<Sealed<Vec<f64>>>>,
+    forest: Option<Arc<Sealed<Forest>>>,
+    boxes: ByBox<Grid>,
+    moments: ByBox<Vec<f64>>,
+}
+
+/// A slot for each [`Half::index`]. A node uses few of a large dataset's, so they are made a page at a time.
+struct ByBox<T>(Vec<OnceLock<Page<T>>>);
+
+type Page<T> = Arc<[OnceLock<Sealed<T>>]>;
+
+impl<T> ByBox<T> {
+    const PAGE: usize = 16;
+
+    fn new(count: usize) -> Self {
+        Self((0..count.div_ceil(Self::PAGE)).map(|_| OnceLock::new()).collect())
+    }
+
+    fn of(&self, Half { index, .. }: Half) -> &OnceLock<Sealed<T>> {
+        let blank = || (0..Self::PAGE).map(|_| OnceLock::new()).collect();
+        &self.0[index / Self::PAGE].get_or_init(blank)[index % Self::PAGE]
+    }
+}
+
+/// What a product reads, by the numbers in the forest.
+#[derive(Default)]
+pub struct Opened {
+    /// The roots whose rows it reads.
+    pub rows: BTreeSet<usize>,
+    /// The roots and groups whose moments it reads.
+    pub moments: BTreeSet<usize>,
 }
 
 impl Intact for Treecode {
     fn is_intact(&self) -> bool {
-        self.boxes.is_intact() && self.moments.is_intact()
+        self.forest.is_intact() && self.boxes.0.is_intact() && self.moments.0.is_intact()
     }
 }
 
@@ -48,7 +78,7 @@ pub trait Sources {
     /// A row for each of some sites of one root that is [opened](Treecode::opened).
     fn rows(&self, sites: Range<usize>) -> &[f64];
 
-    /// [Those of a root](Treecode::moments_of), if they are at hand.
+    /// [Those of a root or a group](Treecode::moments_of), if they are at hand.
     fn moments(&self, _root: usize) -> Option<&[f64]> {
         None
     }
@@ -143,37 +173,35 @@ struct Taken {
 impl Treecode {
     /// The `sites` must be in halving order. A family without an [`ErrorBound`] is multiplied by every entry.
     pub fn new(sites: Arc<Sites>, covariance: Arc<Covariance>) -> Self {
-        Self::of(vec![Half::whole(sites.len())], sites, covariance)
+        Self::of(vec![Half::whole(sites.len())], None, sites, covariance)
     }
 
-    /// For sites whose roots lie in these frames. It reads none of the sites yet.
-    pub fn with_roots(
-        sites: Arc<Sites>,
-        covariance: Arc<Covariance>,
-        roots: &[(Range<usize>, Frame)],
-    ) -> Self {
-        let root = |(nth, (own, _)): (_, &(Range<_>, _))| {
-            Half::root(own.clone(), nth, roots.len().next_power_of_two())
+    /// For sites whose roots are the runs of a `forest`. It reads none of the sites yet.
+    pub fn in_forest(sites: Arc<Sites>, covariance: Arc<Covariance>, forest: Arc<Sealed<Forest>>) -> Self {
+        let root = |number: usize| {
+            let ((tier, nth), count) = (forest.place(number), forest.tier(0).len().next_power_of_two());
+            Half::root(forest.sites(number), nth, count / MEMBERS.pow(tier as u32))
         };
-        let treecode = Self::of(roots.iter().enumerate().map(root).collect(), sites, covariance);
-        for (root, (_, frame)) in treecode.roots.iter().zip(roots) {
+        let treecode =
+            Self::of((0..forest.count()).map(root).collect(), Some(forest.clone()), sites, covariance);
+        for (number, &root) in treecode.roots.iter().enumerate() {
             let count = if treecode.sites.has_fourth() { 0 } else { root.count() };
-            _ = treecode.boxes[root.index].set(Grid::framed(*frame, count).into());
+            _ = treecode.boxes.of(root).set(Grid::framed(*forest.frame(number), count).into());
         }
         treecode
     }
 
-    fn of(roots: Vec<Half>, sites: Arc<Sites>, covariance: Arc<Covariance>) -> Self {
-        let leaves = roots.iter().map(|root| root.count().div_ceil(LEAF)).max().unwrap_or(0);
-        let count = 4 * leaves.next_power_of_two() * roots.len().next_power_of_two();
-        Self {
-            roots,
-            bound: ErrorBound::new(&covariance),
-            boxes: (0..count).map(|_| OnceLock::new()).collect(),
-            moments: (0..count).map(|_| OnceLock::new()).collect(),
-            sites,
-            covariance,
-        }
+    fn of(
+        roots: Vec<Half>,
+        forest: Option<Arc<Sealed<Forest>>>,
+        sites: Arc<Sites>,
+        covariance: Arc<Covariance>,
+    ) -> Self {
+        let lowest = &roots[forest.as_ref().map_or(0..1, |forest| forest.tier(0))];
+        let leaves = lowest.iter().map(|root| root.count().div_ceil(LEAF)).max().unwrap_or(0);
+        let count = 4 * leaves.next_power_of_two() * lowest.len().next_power_of_two();
+        let (boxes, moments) = (ByBox::new(count), ByBox::new(count));
+        Self { roots, forest, bound: ErrorBound::new(&covariance), boxes, moments, sites, covariance }
     }
 
     /// A row of products for each of some new sites, and a bound on the Euclidean norm of the errors in any one site's
@@ -188,24 +216,25 @@ impl Treecode {
     ) -> (Vec<f64>, f64) {
         let mut y = vec![0.0; part.count() * sources.width()];
         let product = Product { walk: self.walk(accuracy, targets), sources, turn };
-        let squares = product.descend(part, self.roots.clone(), &mut y);
+        let squares = product.descend(part, self.tops(), &mut y);
         (y, squares.sqrt())
     }
 
-    /// The roots whose rows that product reads, in order. Of the others it reads the moments, or nothing.
-    pub fn opened(&self, accuracy: Accuracy, targets: &Sites, part: Half) -> Vec<usize> {
-        let (walk, mut opened) = (self.walk(accuracy, targets), BTreeSet::new());
-        let mut left = vec![(part, self.roots.clone())];
+    /// What that product reads.
+    pub fn opened(&self, accuracy: Accuracy, targets: &Sites, part: Half) -> Opened {
+        let (walk, mut opened) = (self.walk(accuracy, targets), Opened::default());
+        let lowest = &self.roots[self.forest.as_ref().map_or(0..1, |forest| forest.tier(0))];
+        let mut left = vec![(part, self.tops())];
         while let Some((part, candidates)) = left.pop() {
             let Taken { boxes, deferred, .. } = walk.choose(part, candidates).1;
-            let read = boxes
-                .into_iter()
-                .filter(|&(source, orders)| orders.is_none() || self.as_root(source).is_none());
-            opened.extend(
-                read.map(|(source, _)| {
-                    self.roots.partition_point(|it| it.range().end <= source.range().start)
-                }),
-            );
+            for (source, orders) in boxes {
+                match orders.and(self.as_root(source)) {
+                    Some(root) => opened.moments.insert(root),
+                    None => opened
+                        .rows
+                        .insert(lowest.partition_point(|it| it.range().end <= source.range().start)),
+                };
+            }
             left.extend(
                 part.halves()
                     .into_iter()
@@ -213,32 +242,31 @@ impl Treecode {
                     .map(|half| (half, deferred.clone())),
             );
         }
-        opened.into_iter().collect()
+        opened
     }
 
-    /// How many rows of moments one of the [given roots](Self::with_roots) has.
+    /// How many rows of moments a box of the [forest](Self::in_forest) has.
     pub fn nodes_of(&self, root: usize) -> usize {
-        self.boxes[self.roots[root].index].get().and_then(|grid| grid.orders).map_or(0, rank)
+        self.boxes.of(self.roots[root]).get().and_then(|grid| grid.orders).map_or(0, rank)
     }
 
-    /// Those rows.
-    pub fn moments_of(&self, root: usize, sources: &dyn Sources) -> Vec<f64> {
-        let grid = self.boxes[self.roots[root].index].get().expect("the root was given with its frame");
-        grid.orders
-            .map_or(Vec::new(), |orders| self.make_moments(self.roots[root], (&grid.frame, orders), sources))
+    /// What some of its `sites` add to those rows.
+    pub fn moments_of(&self, root: usize, sites: Range<usize>, sources: &dyn Sources) -> Vec<f64> {
+        let grid = self.boxes.of(self.roots[root]).get().expect("the root was given with its frame");
+        grid.orders.map_or(Vec::new(), |orders| self.make_moments(sites, (&grid.frame, orders), sources))
     }
 
-    /// The vectors of a box, brought to its nodes.
+    /// The vectors on some sites of a box, brought to its nodes.
     fn make_moments(
         &self,
-        source: Half,
+        sites: Range<usize>,
         (frame, orders): (&Frame, Orders),
         sources: &dyn Sources,
     ) -> Vec<f64> {
         let mut moments = vec![0.0; rank(orders) * sources.width()];
         let mut of_run = moments.clone();
-        for first in source.range().step_by(RUN) {
-            let run = first..source.range().end.min(first + RUN);
+        for first in sites.clone().step_by(RUN) {
+            let run = first..sites.end.min(first + RUN);
             let lagrange = frame.lagrange(&self.sites, run.clone(), orders);
             let weights = Strided::by_rows(&lagrange, rank(orders)).transposed();
             add_matrix_product(&mut of_run, weights, sources.rows(run), sources.width());
@@ -247,9 +275,23 @@ impl Treecode {
         moments
     }
 
-    /// Which root a box is, if any.
+    /// Which root or group a box is, if any.
     fn as_root(&self, source: Half) -> Option<usize> {
-        Some(source.index - self.roots[0].index).filter(|&nth| nth < self.roots.len())
+        let cuts = self.roots[0].index.ilog2().checked_sub(source.index.ilog2())?;
+        let tier = (cuts / MEMBERS.ilog2()) as usize;
+        let first = self.forest.as_ref().map_or(0, |forest| forest.tier(tier).start);
+        Some(first + source.index - self.roots[first].index)
+    }
+
+    /// Those of a group. Any other box has none.
+    fn members(&self, source: Half) -> &[Half] {
+        let group = self.forest.as_ref().zip(self.as_root(source));
+        &self.roots[group.map_or(0..0, |(forest, number)| forest.members(number))]
+    }
+
+    /// The boxes from which every walk starts.
+    fn tops(&self) -> Vec<Half> {
+        self.roots[self.forest.as_ref().map_or(0..1, |forest| forest.tops())].to_vec()
     }
 
     fn walk<'a>(&'a self, accuracy: Accuracy, targets: &'a Sites) -> Walk<'a> {
@@ -260,7 +302,7 @@ impl Treecode {
 impl Walk<'_> {
     fn grid(&self, source: Half) -> &Grid {
         let Treecode { sites, boxes, .. } = self.treecode;
-        boxes[source.index].get_or_init(|| Grid::new(sites, source.range(), self.targets).into())
+        boxes.of(source).get_or_init(|| Grid::new(sites, source.range(), self.targets).into())
     }
 
     /// The grid of some new sites, and how it takes these boxes of the data.
@@ -284,6 +326,11 @@ impl Walk<'_> {
             taken.squares += count * largest * largest;
             return;
         }
+        let members = self.treecode.members(source);
+        // Only its roots have rows.
+        if !members.is_empty() && grid.orders.is_none() {
+            return members.iter().for_each(|&member| self.take(target, member, taken));
+        }
         let is_direct = grid.orders.or(target.orders).is_none();
         let error = match bound {
             _ if is_direct && source.count() <= LEAF => 0.0,
@@ -306,7 +353,9 @@ impl Walk<'_> {
             taken.squares += count * (error + gain * (self.accuracy.entry_error + misplaced + sums)).powi(2);
             taken.boxes.push((source, grid.orders));
         } else if source.count() > LEAF && (target.orders.is_none() || grid.longest() > target.longest()) {
-            source.halves().into_iter().for_each(|half| self.take(target, half, taken));
+            let halves = source.halves();
+            let parts = if members.is_empty() { &halves } else { members };
+            parts.iter().for_each(|&part| self.take(target, part, taken));
         } else {
             taken.deferred.push(source);
         }
@@ -346,9 +395,9 @@ impl Product<'_> {
 
     fn moments(&self, source: Half, orders: Orders) -> &[f64] {
         let (treecode, grid) = (self.walk.treecode, (&self.walk.grid(source).frame, orders));
-        let make = || treecode.make_moments(source, grid, self.sources).into();
+        let make = || treecode.make_moments(source.range(), grid, self.sources).into();
         let given = treecode.as_root(source).and_then(|root| self.sources.moments(root));
-        given.unwrap_or_else(|| treecode.moments[source.index].get_or_init(make))
+        given.unwrap_or_else(|| treecode.moments.of(source).get_or_init(make))
     }
 
     fn add_at_points(&self, points: &Points, (source, orders): (Half, Option<Orders>), y: &mut [f64]) {

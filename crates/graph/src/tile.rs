@@ -113,7 +113,8 @@ classes! {
     Deflated [] "ending" "the deflated sums";
     Remeasured [] "ending" "the check's sums, with what was measured again";
     WithGradient [] "ending" "the check's sums, with the gradient's";
-    Digest [span] "krige" "the digest of the solutions on span {span}";
+    Summand [span, tier] "krige" "what span {span} adds to the digest of its group in tier {tier}";
+    Digest [part] "krige" "the digest of the solutions on part {part}";
     MapReads [node] "krige" "the list of spans round the targets of node {node}";
     Solutions [node] "krige" "the solutions that node {node} predicts from";
     MapBatch [batch] "krige" "batch {batch} of the map";

@@ -120,4 +120,6 @@ pub struct Overrides {
     pub is_dense: bool,
     /// Whether the search for predictors starts [confined](Job::is_confined), whatever the number of sites.
     pub confines: bool,
+    /// How many parcels or groups of them a map may leave ungrouped.
+    pub most_tops: Option<usize>,
 }

@@ -205,6 +205,32 @@ impl Frame {
         if half < plain.half[0] { Self { half: [half, turned.half[1], 0.0], ..turned } } else { plain }
     }
 
+    /// A frame round some others, of which there must be one.
+    pub(crate) fn round(frames: &[Self]) -> Self {
+        let (first, is_spherical) = (frames[0].centre[0], frames[0].is_spherical());
+        let corner = |(frame, sign): (&Self, f64)| {
+            let [x, y, z] = [0, 1, 2].map(|axis| sign * frame.half[axis]);
+            let [lon, lat, up] = frame.centre;
+            match is_spherical {
+                true => [first + turn(lon, first) + x, (lat + y).clamp(-90.0, 90.0), 0.0],
+                false => [lon + x, lat + y, up + z],
+            }
+        };
+        let all = Self::of(itertools::iproduct!(frames, [-1.0, 1.0]).map(corner), is_spherical);
+        // The corners were rounded. A side of no length stays so, or it would need nodes.
+        let margin = |axis: usize| {
+            let size = if is_spherical { 720.0 } else { all.centre[axis].abs() + all.half[axis] };
+            let is_flat =
+                frames.iter().all(|it| it.half[axis] == 0.0 && it.centre[axis] == frames[0].centre[axis]);
+            if is_flat { 0.0 } else { 4.0 * f64::EPSILON * size }
+        };
+        let mut all = all.widened([0, 1, 2].map(margin));
+        if is_spherical {
+            all.half[0] = all.half[0].min(180.0);
+        }
+        all
+    }
+
     /// The smallest frame round points of the chart, whose longitudes are taken as they are.
     pub(crate) fn of(points: impl Iterator<Item = [f64; 3]>, is_spherical: bool) -> Self {
         let (mut low, mut high) = ([f64::INFINITY; 3], [f64::NEG_INFINITY; 3]);

@@ -7,17 +7,21 @@ mod models;
 mod order;
 mod pilot;
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use common::{Trial, assert_well_formed, far_field, multiscale, reshaped_csv};
+use common::{Spy, Trial, assert_well_formed, far_field, multiscale, reshaped_csv};
 use covariance::simulate::{Case, Simulation as Draw};
 use covariance::{Mean, Model, Transformation};
 use geometry::{Columns, Dataset};
 use itertools::izip;
-use likelihood::{Attempt, Evaluation, Gang, Places, Prediction, Problem, Reason, Request, Verdict};
+use likelihood::graph::{Class, Tile};
+use likelihood::{Attempt, Evaluation, Gang, Kernels, Places, Prediction, Problem, Reason, Request, Verdict};
 use members::Members;
 use ptg::sim::Faults;
+use ptg::{Node, Outcome};
 
 fn stored(csv: &str, attempt: &Attempt) -> Problem {
     Members::new(csv, attempt, [3, 2]).open(attempt).unwrap()
@@ -105,6 +109,52 @@ fn maps_by_parcels_agree_with_those_on_all_sites_and_have_the_same_bits_whatever
             .map(|answer| answer.prediction.unwrap());
         assert!(a.mean == b.mean && a.variance == b.variance);
         assert_agree(&a, &c);
+    }
+}
+
+/// A strip of 23 parcels, in two tiers of groups. On the sphere it crosses the date line.
+#[test]
+fn a_map_that_takes_distant_parcels_in_groups_agrees_and_is_sent_fewer_digests() {
+    for (axes, range) in [(["x", "y"], 3.0), (["lon", "lat"], 300.0)] {
+        let place = |[x, y]: [f64; 2]| [130.0 + 150.0 * x, 3.0 * y];
+        let as_text = |site| place(site).map(|it| it.to_string()).join(",");
+        let csv = reshaped_csv(Case::Medium.model(), 11_700, as_text, &axes.join(","));
+        let new_sites = (0..600).map(|nth| place([f64::from(nth) / 600.0, (f64::from(nth) * 0.618).fract()]));
+        let (x, y) = new_sites.map(<(f64, f64)>::from).unzip();
+        let predict = Some(Arc::new(Columns([(axes[0].into(), x), (axes[1].into(), y)].into())));
+        let (places, model) =
+            (Places::Stored { dataset: 0, rows: 600 }, Model::matern(1.0, range, 0.5, 0.05));
+        let attempt = multiscale(Request { places, predict, ..far_field(model) }, 2, 64);
+        let (loaded, grouped) = (stored(&csv, &attempt), attempt.clone().with_tops(4));
+        assert_well_formed(&loaded, &grouped, 5);
+        let run = |attempt: &Attempt| {
+            let read = DigestsRead::default();
+            let (Verdict::Answer(answer), measures) =
+                Trial::on(8).run(&loaded, attempt.clone(), read.clone()).unwrap()
+            else {
+                panic!("no answer")
+            };
+            (answer.prediction.unwrap(), read.0.get(), measures.elapsed)
+        };
+        let [(calm, few, elapsed), (ungrouped, all, _)] = [&grouped, &attempt].map(run);
+        assert!(all == 8 * 23 && few < all * 3 / 4, "{few} of {all}");
+        assert_agree(&calm, &ungrouped);
+        let faulty = Trial { faults: Faults::draw(1, 5, elapsed), ..Trial::on(5) };
+        let faulty = faulty.answer(&loaded, grouped).prediction.unwrap();
+        assert!(calm.mean == faulty.mean && calm.variance == faulty.variance);
+    }
+}
+
+/// Counts the digests that all nodes collect.
+#[derive(Clone, Default)]
+struct DigestsRead(Rc<Cell<usize>>);
+
+impl Spy for DigestsRead {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if let (Class::MapReads, Outcome::Finished(reads, _)) = (tile.class, outcome) {
+            // The numbers for the rows of the 23 parcels come first.
+            self.0.set(self.0.get() + reads.parts().iter().filter(|&&it| it >= 2 * 23).count());
+        }
     }
 }
 

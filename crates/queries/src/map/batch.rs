@@ -125,7 +125,7 @@ impl Batches {
                     layouts[node].get_or_init(|| parcels.layout(&parcels.reads(node, checked)).into());
                 let gathered = Gathered { parcels, layout, solutions };
                 let (mut norms, (stations, residuals)) = (vec![0.0; width], gathered.stations(index));
-                (0..parcels.count()).for_each(|parcel| add(&mut norms, gathered.digest(parcel).norms));
+                parcels.forest.tops().for_each(|top| add(&mut norms, gathered.digest(top).norms));
                 let collected = Collected {
                     treecode: &parcels.treecode,
                     x: &gathered,

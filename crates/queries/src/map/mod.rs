@@ -11,7 +11,7 @@
 //! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
 //!
 //! On a stored problem a node collects only the `parcels` round its targets. `MapReads` lists those, and each parcel has a
-//! `Digest` for the nodes that are far from it.
+//! `Digest` for the nodes that are far from it. So has each group of parcels, whose moments are the sum of their `Summand`s.
 //!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
 //! their covariances, and a `regression` on them, whose `uses` say what to refine next. For `draws`,
@@ -31,6 +31,7 @@ mod refit;
 mod regression;
 mod solutions;
 mod stations;
+mod summand;
 mod surroundings;
 mod ties;
 mod uses;
@@ -41,7 +42,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use check::{Checked, Estimate, Setting, Sums};
 use covariance::simulate::Sequence;
-use farfield::{Accuracy, Frame, Treecode};
+use farfield::{Accuracy, Forest, Frame, Treecode};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
 use graph::class::doubles;
 use graph::{LikelihoodGraph, Stage, Summary};
@@ -80,10 +81,14 @@ const FLOPS_A_TARGET: f64 = 1.2e7;
 
 /// The treecode aims to move a mean by at most this share of a standard error, for each box.
 const INTERPOLATED: f64 = 1e-5;
+/// Every node takes the digests of at most this many parcels or groups, wherever its targets are.
+const MOST_TOPS: usize = 256;
 /// Beside its share, a node of a stored problem collects about this many rows round its targets,
 const SURROUNDING_ROWS: f64 = 130_000.0;
-/// and digests with this many for each site.
+/// and digests with this many for each site,
 const DIGEST_ROWS: f64 = 0.14;
+/// but with no more than this many in all, since distant parcels are taken in groups.
+const MOST_DIGEST_ROWS: f64 = 300_000.0;
 
 /// What a site takes while it is simulated, beside its draws.
 const SIMULATED_BYTES: usize = 200;
@@ -152,6 +157,8 @@ pub struct Mapping {
     in_file: Option<problem::InFile>,
     /// The sites and the frame of each parcel. There are none unless the problem is stored.
     frames: Paged<(Range<usize>, Frame)>,
+    /// Parcels are gathered into groups until there are no more than this.
+    most_tops: usize,
     /// The most by which a covariance of any two sites is off, new or old.
     entry_error: Sealed<f64>,
     /// The most results that a batch has.
@@ -237,6 +244,7 @@ impl Mapping {
             values,
             in_file,
             frames,
+            most_tops: MOST_TOPS,
             entry_error: entry_error.into(),
             most_in_batch: 0,
             sequence: OnceLock::new(),
@@ -254,6 +262,11 @@ impl Mapping {
         };
         let counts = (0..mapping.batches()).map(|index| count(mapping.batch(index)));
         Self { most_in_batch: counts.max().unwrap_or(0), ..mapping }
+    }
+
+    /// Gathers its parcels into groups as if there were far more, if a test names the `most` tops.
+    pub fn with_tops(self, most: Option<usize>) -> Self {
+        Self { most_tops: most.unwrap_or(self.most_tops), ..self }
     }
 
     /// For a factor that takes the sites in this `order`, and has these `parts` of its solutions.
@@ -276,22 +289,26 @@ impl Mapping {
         let parts =
             by_span.into_iter().map(|(_, parts)| parts.collect_vec()).take(self.frames.len()).collect_vec();
         let of_solution = |parts: &Vec<Solution>| graph.home(parts[parts.len() - 1].tile);
-        let homes = parts.iter().map(of_solution).collect_vec();
+        let owners = parts.iter().map(of_solution).collect_vec();
         let node_of = |batch: usize| match self.new {
             Some(_) => batch * self.working_nodes() / self.batches(),
-            None => homes[batch].node,
+            None => owners[batch].node,
         };
+        let forest = Arc::new(Sealed::from(Forest::new(&self.frames, self.most_tops)));
         let parcels = Arc::new(Parcels {
             mapping: self.clone(),
-            treecode: Treecode::with_roots(
+            treecode: Treecode::in_forest(
                 self.data.sites.clone(),
                 self.setup.covariance.clone(),
-                &self.frames,
+                forest.clone(),
             ),
+            forest,
             parts,
             homes: (0..self.batches()).map(node_of).collect(),
+            owners,
         });
-        graph.add(digest::Digests { parcels: parcels.clone(), homes });
+        graph.add(summand::Summands(parcels.clone()));
+        graph.add(digest::Digests(parcels.clone()));
         graph.add(surroundings::MapReads(parcels.clone()));
         graph.add(surroundings::Surroundings::new(parcels.clone()));
         graph.add(batch::Batches::by_parcels(parcels));
@@ -542,7 +559,8 @@ pub fn with_map(
     let simulated =
         if draws > 0 { ((sites + targets) * (4 * fields * draws + SIMULATED_BYTES)) as f64 } else { 0.0 };
     let blocks = if draws > 0 { (FOR_BLOCKS.0 * (denser - 1.0)).clamp(0.0, FOR_BLOCKS.1) } else { 0.0 };
-    let around = (SURROUNDING_ROWS / sites as f64 + DIGEST_ROWS).min(2.0) * copy / 2.0;
+    let digests = (DIGEST_ROWS * sites as f64).min(MOST_DIGEST_ROWS);
+    let around = ((SURROUNDING_ROWS + digests) / sites as f64).min(2.0) * copy / 2.0;
     let (spread, on_each) = if is_stored { (1.5 * copy, around) } else { (0.0, copy) };
     Cost {
         seconds: cost.seconds

@@ -4,18 +4,24 @@
 //! [digest](super::digest). The treecode takes the moments of `X` from that, with its usual proved error. And the regressions
 //! may choose among the sample of sites in it. Any choice of predictors is valid, and the probes measure how good it is. So
 //! what counts as near affects how narrow the bounds are, and never whether they hold. It does not depend on the gang.
+//!
+//! Many parcels are gathered into the groups of a [`Forest`], which have digests too. A batch takes a distant group as one, so
+//! what a node collects grows only with the logarithm of the sites.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use check::Checked;
-use farfield::{Frame, Sources, Treecode};
+use farfield::{Forest, Frame, Sources, Treecode};
 use geometry::{Detached, Half, Sites};
+use graph::class::Plan;
+use graph::{Seal, Summary};
 use itertools::{Itertools, izip};
 use operator::{Solution, add};
+use ptg::Home;
 use serde::Serialize;
-use tile::{Cast, PANEL};
+use tile::{Cast, PANEL, Sealed};
 
 use super::Mapping;
 use super::cover::roughness;
@@ -35,14 +41,21 @@ const STRIDE: usize = 4;
 const WIDTHS: f64 = 8.0;
 /// But not beyond where a whole parcel's covariances with a target are this share of the noise.
 const NEGLIGIBLE: f64 = 0.01;
-/// The fewest sites that they are offered of any parcel.
+/// The fewest sites that they are offered of any parcel or group.
 const FEWEST_OFFERED: usize = 4;
+/// Round a target deep in a gap, all that may be more than a node can hold. So in a dataset with over this many times the
+/// [most tops](super::MOST_TOPS) in parcels, a gap brings no more of them near than as many times fewer. A warning counts any
+/// variances that are then too large.
+const VAST: usize = 4;
 
 pub(super) struct Parcels {
     pub mapping: Arc<Mapping>,
+    pub forest: Arc<Sealed<Forest>>,
     pub treecode: Treecode,
     /// The tiles that have `X`, and the terms of `Sigma X`, by parcel.
     pub parts: Vec<Vec<Solution>>,
+    /// Where each parcel's tiles live.
+    pub owners: Vec<Home>,
     /// The node of each batch.
     pub homes: Vec<usize>,
 }
@@ -56,6 +69,7 @@ pub(super) fn wanted(parcel: usize, is_image: bool) -> u32 {
 /// Where everything is in a node's `Solutions`. The digests come first.
 #[derive(Serialize)]
 pub(super) struct Layout {
+    /// By the numbers in the forest. Those that the node does not read are empty.
     pub digests: Vec<Range<usize>>,
     /// Indexed by the number that [`wanted`] gives.
     rows: Vec<Range<usize>>,
@@ -73,9 +87,34 @@ impl Parcels {
         self.parts.len()
     }
 
-    /// Its sites, without any padding.
-    pub fn sites(&self, parcel: usize) -> Range<usize> {
-        self.mapping.frames[parcel].0.clone()
+    pub fn forest(&self) -> &Forest {
+        &self.forest
+    }
+
+    /// Those of a parcel or a group, without any padding.
+    pub fn sites(&self, number: usize) -> Range<usize> {
+        self.forest.sites(number)
+    }
+
+    /// How many numbers its moments have. There are none without new sites.
+    pub fn moments(&self, number: usize) -> usize {
+        self.mapping.new.as_ref().map_or(0, |_| self.treecode.nodes_of(number) * self.mapping.width())
+    }
+
+    /// The number that names its digest among what a node collects. It comes after all that are [`wanted`].
+    pub fn wanted_digest(&self, number: usize) -> u32 {
+        (2 * self.count() + number) as u32
+    }
+
+    /// For a chain that first waits for the check to pass, then reads a sealed tile in each step, and finishes with none.
+    pub fn plan_once_checked(&self, step: usize, inputs: &[&Summary]) -> Plan<Option<Seal>> {
+        match inputs {
+            [total] if step == 0 && self.mapping.checked(total).is_none() => Plan::Conclude(Summary::Nothing),
+            _ if step == 0 => Plan::Skip,
+            [Summary::Nothing] => Plan::Skip,
+            [] => Plan::Run(None),
+            _ => Plan::Run(Some(Seal::of_last(inputs))),
+        }
     }
 
     /// One site, as [`Sites::others`] takes it.
@@ -86,16 +125,21 @@ impl Parcels {
         [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, noise, kind as f64, fourth.hi, fourth.lo]
     }
 
-    /// What the batches of a node read in full, as sorted numbers from [`wanted`].
+    /// What the batches of a node read, as sorted numbers from [`wanted`] and [`Self::wanted_digest`]. That includes the
+    /// digests of the forest's tops, for the norms of `X`.
     pub fn reads(&self, node: usize, checked: &Checked) -> Vec<u32> {
-        let (mapping, mut all) = (&*self.mapping, BTreeSet::new());
+        let (mapping, digest) = (&*self.mapping, |number| self.wanted_digest(number));
+        let mut all = BTreeSet::from_iter(self.forest.tops().map(digest));
         for batch in self.homes.iter().positions(|&home| home == node) {
-            let solutions = match mapping.new_sites() {
-                Some(sites) => self.treecode.opened(mapping.accuracy(checked), sites, mapping.batch(batch)),
-                None => vec![batch],
-            };
-            all.extend(solutions.into_iter().map(|parcel| wanted(parcel, false)));
-            all.extend(self.offered(batch).iter().positions(Option::is_none).map(|near| wanted(near, true)));
+            if let Some(sites) = mapping.new_sites() {
+                let opened = self.treecode.opened(mapping.accuracy(checked), sites, mapping.batch(batch));
+                all.extend(opened.rows.into_iter().map(|parcel| wanted(parcel, false)));
+                all.extend(opened.moments.into_iter().map(digest));
+            } else {
+                all.insert(wanted(batch, false));
+            }
+            let offered = self.offered(batch).into_iter();
+            all.extend(offered.map(|(number, count)| count.map_or(wanted(number, true), |_| digest(number))));
         }
         all.into_iter().collect()
     }
@@ -107,7 +151,8 @@ impl Parcels {
             numbers += count;
             numbers - count..numbers
         };
-        let digests = (0..self.count()).map(|parcel| next(Digest::numbers(self, parcel))).collect();
+        let size = |it| reads.binary_search(&self.wanted_digest(it)).map_or(0, |_| Digest::numbers(self, it));
+        let digests = (0..self.forest.count()).map(|number| next(size(number))).collect();
         let size = |it: u32| reads.binary_search(&it).map_or(0, |_| self.sites(it as usize / 2).len());
         let rows = (0..2 * self.count() as u32).map(|it| next(size(it) * self.mapping.width())).collect();
         Layout { digests, rows, numbers }
@@ -130,21 +175,56 @@ impl Parcels {
         }
     }
 
-    /// For each parcel, how many sites of its digest a batch may regress on. It is `None` for a near parcel, all of whose
-    /// sites may be used.
-    fn offered(&self, batch: usize) -> Vec<Option<usize>> {
-        let (mapping, part): (&Mapping, Half) = (&self.mapping, self.mapping.batch(batch));
+    /// Parcels and groups that cover the data, each with how many sites of its digest a batch may regress on. That is `None`
+    /// for a near parcel, all of whose sites may be used.
+    fn offered(&self, batch: usize) -> Vec<(usize, Option<usize>)> {
+        let (mapping, forest, part): (&Mapping, _, Half) =
+            (&self.mapping, self.forest(), self.mapping.batch(batch));
         let own =
-            mapping.new_sites().map_or_else(|| vec![mapping.frames[batch].1], |new| by_replicate(new, part));
+            mapping.new_sites().map_or_else(|| vec![*forest.frame(batch)], |new| by_replicate(new, part));
         let gap = |frame: &Frame| own.iter().map(|own| frame.gap(own)).fold(f64::INFINITY, f64::min);
-        let gaps = mapping.frames.iter().map(|(_, frame)| gap(frame)).collect_vec();
         let depth = mapping.new_sites().map_or(0.0, |new| self.depth(new, part));
-        let reach = self.reach(&own, &gaps).max(RIM * depth);
-        let offer = |(&gap, (_, frame)): (&f64, &(_, Frame))| {
-            let share = (self.diagonal(frame).max(reach) / gap).powi(2).min(1.0);
-            (gap > reach).then(|| ((share * Digest::SAMPLE as f64) as usize).max(FEWEST_OFFERED))
+        let [near, dense] = self.reaches(&own, &gap, depth);
+        let mut offered = Vec::new();
+        forest.walk(|number| {
+            let (frame, parcels) = (forest.frame(number), forest.runs(number).len() as f64);
+            // A group is offered as many sites as its parcels would be together, if its sample has so many.
+            let (gap, is_group) = (gap(frame), number >= self.count());
+            let share = (self.diagonal(frame).max(dense * parcels.sqrt()) / gap).powi(2).min(1.0);
+            let is_opened = is_group && (gap <= near || share == 1.0);
+            if !is_opened {
+                let count = ((share * Digest::SAMPLE as f64) as usize).max(FEWEST_OFFERED);
+                offered.push((number, (gap > near).then_some(count)));
+            }
+            is_opened
+        });
+        offered
+    }
+
+    /// For a batch in these frames, whose targets are up to `depth` from the data: up to what `gap` a parcel is near, and up to
+    /// what gap all of its sample is offered.
+    fn reaches(&self, own: &[Frame], gap: &dyn Fn(&Frame) -> f64, depth: f64) -> [f64; 2] {
+        let forest = self.forest();
+        let within = |most: f64| {
+            let mut found = Vec::new();
+            forest.walk(|number| {
+                let gap = gap(forest.frame(number));
+                found.extend((gap <= most && number < self.count()).then_some((gap, number)));
+                gap <= most
+            });
+            found
         };
-        gaps.iter().zip(mapping.frames.iter()).map(offer).collect()
+        let least = forest.least(gap, |parcel| gap(forest.frame(parcel)));
+        let widest =
+            within(2.0 * least).iter().map(|it| self.diagonal(forest.frame(it.1))).fold(0.0, f64::max);
+        let reach = self.reach(own, least, widest).max(RIM * depth);
+        if self.count() <= VAST * self.mapping.most_tops {
+            return [reach; 2];
+        }
+        let gaps = within(reach).into_iter().map(|it| it.0).sorted_by(f64::total_cmp).collect_vec();
+        let for_noise = self.reach(own, 0.0, widest).min(reach);
+        let most = self.mapping.most_tops / VAST;
+        if gaps.len() > most { [gaps[most / 2].max(for_noise), for_noise] } else { [reach; 2] }
     }
 
     /// The space between two replicates does not count.
@@ -156,32 +236,24 @@ impl Parcels {
 
     /// About the greatest distance of any of these new sites from the data.
     fn depth(&self, new: &Sites, part: Half) -> f64 {
-        let Mapping { data, frames, .. } = &*self.mapping;
         let of_target = |target: usize| {
             let (own, point) = (Frame::around(new, target..target + 1), new.placed(target));
-            let square =
-                |site| izip!(data.sites.placed(site), point).map(|(a, b)| (a.hi - b.hi).powi(2)).sum::<f64>();
-            let by_gap = frames.iter().map(|(sites, frame)| (frame.gap(&own), sites));
-            by_gap.sorted_by(|a, b| a.0.total_cmp(&b.0)).fold(f64::INFINITY, |least, (gap, sites)| {
-                match gap < least {
-                    true => sites.clone().step_by(STRIDE).map(square).fold(least * least, f64::min).sqrt(),
-                    false => least,
-                }
-            })
+            let square = |site| {
+                izip!(self.mapping.data.sites.placed(site), point)
+                    .map(|(a, b)| (a.hi - b.hi).powi(2))
+                    .sum::<f64>()
+            };
+            let nearest =
+                |parcel| self.sites(parcel).step_by(STRIDE).map(square).fold(f64::INFINITY, f64::min);
+            self.forest.least(|frame| frame.gap(&own), |parcel| nearest(parcel).sqrt())
         };
         part.range().step_by(part.count().div_ceil(SOUNDED)).map(of_target).fold(0.0, f64::max)
     }
 
     /// How far from a batch in these frames the kriging weights may be too uneven for a sample of the sites to follow.
-    fn reach(&self, own: &[Frame], gaps: &[f64]) -> f64 {
-        let (Mapping { setup, frames, .. }, least) =
-            (&*self.mapping, gaps.iter().copied().fold(f64::MAX, f64::min));
-        let nearest = frames
-            .iter()
-            .zip(gaps)
-            .filter(|&(_, &gap)| gap <= 2.0 * least)
-            .map(|(it, _)| self.diagonal(&it.1));
-        let (widest, count) = (nearest.fold(0.0, f64::max), self.sites(0).len() as f64);
+    /// The nearest parcel is the `least` gap away, and the `widest` of the nearest has this diagonal.
+    fn reach(&self, own: &[Frame], least: f64, widest: f64) -> f64 {
+        let (setup, count) = (&self.mapping.setup, self.sites(0).len() as f64);
         let (covariance, model) = (&setup.covariance, setup.covariance.model());
         let noise = if model.kinds() > 1 { setup.noise.usual } else { model.nugget() };
         let is_enough = |&reach: &f64| {
@@ -203,8 +275,8 @@ pub(super) struct Gathered<'a> {
 }
 
 impl Gathered<'_> {
-    pub fn digest(&self, parcel: usize) -> Digest<'_> {
-        Digest::read(self.parcels, parcel, &self.solutions[self.layout.digests[parcel].clone()])
+    pub fn digest(&self, number: usize) -> Digest<'_> {
+        Digest::read(self.parcels, number, &self.solutions[self.layout.digests[number].clone()])
     }
 
     /// The stations that a batch may regress on, and the rows of `Sigma X - [v 0]` at their sites.
@@ -213,9 +285,9 @@ impl Gathered<'_> {
         let (mapping, offered) = (&*parcels.mapping, parcels.offered(batch));
         let (mut points, mut rows) = (Vec::new(), Vec::new());
         // Targets that are left out come first, so that their numbers are consecutive.
-        let is_own = |&parcel: &usize| mapping.new.is_none() && parcel == batch;
-        for parcel in (0..parcels.count()).sorted_by_key(|parcel| !is_own(parcel)) {
-            let Some(count) = offered[parcel] else {
+        let is_own = |parcel: usize| mapping.new.is_none() && parcel == batch;
+        for (parcel, count) in offered.into_iter().sorted_by_key(|it| !is_own(it.0)) {
+            let Some(count) = count else {
                 points.extend(parcels.sites(parcel).map(|site| parcels.point(site)));
                 rows.extend_from_slice(&solutions[layout.rows(parcel, true)]);
                 continue;
@@ -240,8 +312,8 @@ impl Sources for Gathered<'_> {
         &self.solutions[self.layout.rows(parcel, false)][first * width..][..sites.len() * width]
     }
 
-    fn moments(&self, parcel: usize) -> Option<&[f64]> {
-        Some(self.digest(parcel).moments)
+    fn moments(&self, number: usize) -> Option<&[f64]> {
+        Some(self.digest(number).moments)
     }
 }
 

@@ -1,4 +1,4 @@
-//! A node's copy of `X` and of `Sigma X - [v 0]` round its targets, and of the digests of all [parcels](super::parcels).
+//! A node's copy of `X` and of `Sigma X - [v 0]` round its targets, and of the digests of the other [parcels](super::parcels).
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use tile::{Dense, Original, Precision};
 use super::parcels::{Layout, Parcels, wanted};
 use super::{Judgement, Mapping};
 
-/// Announces what a node [reads](Parcels::reads) in full. Finding that out takes too long for a plan.
+/// Announces what a node [reads](Parcels::reads). Finding that out takes too long for a plan.
 pub(super) struct MapReads(pub Arc<Parcels>);
 
 fn working_nodes(parcels: &Parcels) -> impl Iterator<Item = [usize; 1]> + Send + use<> {
@@ -63,6 +63,7 @@ impl TaskClass<1> for MapReads {
 /// What one step of [`Surroundings`] may read.
 #[derive(Clone, Copy)]
 struct Source {
+    /// Or the group, for a digest.
     parcel: usize,
     /// Whether the tile is a term of `Sigma X`, and not of `X`. It is `None` for the digest.
     is_image: Option<bool>,
@@ -82,11 +83,17 @@ impl Surroundings {
         });
         let digest = |parcel| Source { parcel, is_image: None, tile: Class::Digest.at([parcel]) };
         // The digests come last, so that they can be made while the other tiles arrive.
-        Self { sources: parts.chain((0..parcels.count()).map(digest)).collect(), parcels }
+        Self { sources: parts.chain((0..parcels.forest.count()).map(digest)).collect(), parcels }
     }
 
     fn source(&self, step: usize) -> Option<Source> {
         self.sources.get(step.checked_sub(1)?).copied()
+    }
+
+    fn is_among(&self, reads: &[u32], &Source { parcel, is_image, .. }: &Source) -> bool {
+        reads
+            .binary_search(&is_image.map_or(self.parcels.wanted_digest(parcel), |it| wanted(parcel, it)))
+            .is_ok()
     }
 }
 
@@ -116,14 +123,20 @@ impl TaskClass<1> for Surroundings {
         inputs([Class::MapReads.at(at)].into_iter().chain(self.source(step).map(|source| source.tile)))
     }
 
+    /// So a node hears only of the tiles that it reads.
+    fn listed(&self, at: [usize; 1], inputs: &[&Summary]) -> Option<Vec<u32>> {
+        let [Summary::Parts { parts: reads, .. }] = inputs else { return None };
+        let read = self.sources.iter().positions(|source| self.is_among(reads, source));
+        Some(read.map(|nth| nth + 1).chain([self.steps(at) - 1]).map(|step| step as u32).collect())
+    }
+
     fn plan(&self, _: [usize; 1], step: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
         let Summary::Parts { parts: reads, .. } = inputs[0] else { return Plan::Conclude(Summary::Nothing) };
         let task = (reads.clone(), Seal::of_last(inputs));
         match self.source(step) {
             None if step == 0 => Plan::Skip,
             None => Plan::RunOn(task, Reads::new()),
-            Some(_) if matches!(inputs[1], Summary::Nothing) => Plan::Skip,
-            Some(Source { parcel, is_image: Some(it), .. }) if !reads.contains(&wanted(parcel, it)) => {
+            Some(source) if matches!(inputs[1], Summary::Nothing) || !self.is_among(reads, &source) => {
                 Plan::Skip
             }
             Some(source) => Plan::RunOn(task, whole([source.tile])),

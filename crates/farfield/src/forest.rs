@@ -1,0 +1,117 @@
+//! Runs of sites in their frames, gathered four by four into *groups*, so that a walk takes many distant runs as one.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use serde::Serialize;
+
+use crate::Frame;
+
+/// The members of a full group.
+pub(crate) const MEMBERS: usize = 4;
+
+/// The runs are its *tier* 0, and the groups of each tier are the next. All are numbered together, from tier 0 up.
+#[derive(Serialize)]
+pub struct Forest {
+    boxes: Vec<(Range<usize>, Frame)>,
+    /// The number of each tier's first box, and then the count of all.
+    starts: Vec<usize>,
+}
+
+impl Forest {
+    /// Over consecutive `runs`, with as many tiers as leave at most `most_tops` boxes in the last.
+    pub fn new(runs: &[(Range<usize>, Frame)], most_tops: usize) -> Self {
+        let mut forest = Self { boxes: runs.to_vec(), starts: vec![0, runs.len()] };
+        while forest.tops().len() > most_tops.max(MEMBERS) {
+            let group = |members: &[(Range<usize>, Frame)]| {
+                let sites = members[0].0.start..members[members.len() - 1].0.end;
+                (sites, Frame::round(&members.iter().map(|it| it.1).collect_vec()))
+            };
+            let groups = forest.boxes[forest.tops()].chunks(MEMBERS).map(group).collect_vec();
+            forest.boxes.extend(groups);
+            forest.starts.push(forest.boxes.len());
+        }
+        forest
+    }
+
+    /// How many runs and groups there are.
+    pub fn count(&self) -> usize {
+        self.boxes.len()
+    }
+
+    /// How many tiers there are.
+    pub fn tiers(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// The boxes of one tier.
+    pub fn tier(&self, tier: usize) -> Range<usize> {
+        self.starts[tier]..self.starts[tier + 1]
+    }
+
+    /// Those of the last, which have all the sites.
+    pub fn tops(&self) -> Range<usize> {
+        self.tier(self.tiers() - 1)
+    }
+
+    /// A box's tier, and its place in that.
+    pub fn place(&self, number: usize) -> (usize, usize) {
+        let tier = self.starts.partition_point(|&start| start <= number) - 1;
+        (tier, number - self.starts[tier])
+    }
+
+    /// Those of a box.
+    pub fn sites(&self, number: usize) -> Range<usize> {
+        self.boxes[number].0.clone()
+    }
+
+    /// The frame round those.
+    pub fn frame(&self, number: usize) -> &Frame {
+        &self.boxes[number].1
+    }
+
+    /// Those of a group. A run has none.
+    pub fn members(&self, number: usize) -> Range<usize> {
+        let (tier, nth) = self.place(number);
+        let Some(below) = tier.checked_sub(1).map(|below| self.tier(below)) else { return 0..0 };
+        below.start + MEMBERS * nth..below.end.min(below.start + MEMBERS * (nth + 1))
+    }
+
+    /// The runs in a box.
+    pub fn runs(&self, number: usize) -> Range<usize> {
+        let (tier, nth) = self.place(number);
+        let each = MEMBERS.pow(tier as u32);
+        each * nth..self.starts[1].min(each * (nth + 1))
+    }
+
+    /// The box of a tier that has a run.
+    pub fn above(&self, run: usize, tier: usize) -> usize {
+        self.starts[tier] + run / MEMBERS.pow(tier as u32)
+    }
+
+    /// Goes down from the tops, in the order of the sites. `visit` returns whether to go on to a box's members.
+    pub fn walk(&self, mut visit: impl FnMut(usize) -> bool) {
+        let mut open = self.tops().rev().collect_vec();
+        while let Some(number) = open.pop() {
+            if visit(number) {
+                open.extend(self.members(number).rev());
+            }
+        }
+    }
+
+    /// The least `distance` of any run. No run's may be below the `gap` of a frame round it.
+    pub fn least(&self, gap: impl Fn(&Frame) -> f64, distance: impl Fn(usize) -> f64) -> f64 {
+        let nearest_last = |boxes: Range<usize>| {
+            boxes.map(|it| (gap(self.frame(it)), it)).sorted_by(|a, b| b.0.total_cmp(&a.0))
+        };
+        let (mut open, mut least) = (nearest_last(self.tops()).collect_vec(), f64::INFINITY);
+        while let Some((gap, number)) = open.pop() {
+            match self.members(number) {
+                _ if gap >= least => {}
+                members if members.is_empty() => least = least.min(distance(number)),
+                members => open.extend(nearest_last(members)),
+            }
+        }
+        least
+    }
+}
