@@ -28,6 +28,7 @@ POINTS = [TRUTH, TRUTH | {"range": 0.101, "nugget": 0.0995}, TRUTH | {"range": 0
 ROWS_IN_A_PART = 250_000
 # A map has this many cells a side, of which so many are checked, each from the sites up to so many rings and places away.
 SIDE, CHECKED, WINDOW = 1000, 12, 25
+MIDDLES = (np.arange(SIDE) + 0.5) / SIDE
 Json = dict[str, Any]
 
 
@@ -92,14 +93,21 @@ class Steps:
 
     def map(self) -> bool:
         """Its cells are in a polar grid over the rings."""
-        middles = (np.arange(SIDE) + 0.5) / SIDE
-        places = np.outer(self.radii[0] + np.ptp(self.radii) * middles, np.exp(2j * np.pi * middles)).ravel()
+        return self._map(np.outer(self.radii[0] + np.ptp(self.radii) * MIDDLES, np.exp(2j * np.pi * MIDDLES)).ravel())
+
+    def square(self) -> bool:
+        """A map of the square round the rings, two fifths of which is far from the data."""
+        side = self.radii[-1] * (2 * MIDDLES - 1)
+        return self._map(np.add.outer(side, 1j * side).ravel())
+
+    def _map(self, places: np.ndarray) -> bool:
         targets = np.column_stack([places.real, places.imag, np.zeros(len(places))])
         at = self.client.call("POST", "/v1/datasets?doubles=3&missing=none", b"x,y,value\n" + targets.tobytes())["id"]
         answer = self._evaluate(self.client.open_fit(self.notes["dataset"]), TRUTH, predict_at=at, map_only=True)
         text = self.client.call("GET", f"/v1/datasets/{answer['prediction']['file']}/content", parse=bytes.decode)
         found = np.loadtxt(text.splitlines()[1:], delimiter=",")
-        cells = [0, len(places) - 1, *np.random.default_rng(1).choice(len(places), CHECKED - 2)]
+        among_data = np.flatnonzero((self.radii[0] <= abs(places)) & (abs(places) <= self.radii[-1]))
+        cells = [*among_data[[0, -1]], *np.random.default_rng(1).choice(among_data, CHECKED - 2)]
         means, variances = np.array([self._krige(places[cell]) for cell in cells]).T
         shift, ratios = np.abs((found[cells, 0] - means) / np.sqrt(variances)).max(), found[cells, 1] / variances
         print(f"  {answer['prediction']}\n  means within {shift:.1e} standard errors; variances {min(ratios):.5f} to {max(ratios):.5f}")
@@ -143,7 +151,7 @@ class Steps:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("stem", type=Path)
-    parser.add_argument("steps", nargs="+", choices=["draw", "upload", "first", "later", "fit", "map"])
+    parser.add_argument("steps", nargs="+", choices=["draw", "upload", "first", "later", "fit", "map", "square"])
     parser.add_argument("--sites", type=int, default=100_000_000)
     parser.add_argument("--traces", type=Path, metavar="FOLDER", help="trace the evaluations, for bench/phases.py")
     harness.add_cluster_arguments(parser)

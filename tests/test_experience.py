@@ -65,6 +65,36 @@ def test_a_fit_whose_predictors_are_lost_chooses_them_again(tmp_path):
         assert [answer["report"]["predictors_from"] for answer in answers] == [None, 0, None, 2]
 
 
+def test_a_wide_gang_keeps_its_predictors_in_pieces_that_serve_any_gang_and_outlive_two_nodes(tmp_path):
+    rings = Rings()
+    with Cluster(17, tmp_path) as cluster:
+        dataset = cluster.upload(rings.case(START).csv())
+        fit, twin = cluster.new_fit(dataset), cluster.new_fit(dataset)
+        whole = [cluster.evaluate(fit, point, nodes=2) for point in PATH]
+        in_pieces = [cluster.evaluate(twin, point, nodes=nodes) for point, nodes in zip(PATH, [17, 3])]
+        seq = cluster.submit(twin, PATH[2], nodes=17)
+        wait_until(lambda: cluster.request("GET", f"/v1/fits/{twin}/evaluations/{seq}")["state"] != "queued", "its start")
+        cluster.kill(8)
+        cluster.kill(9)
+        in_pieces += [cluster.result(twin, seq), cluster.evaluate(twin, PATH[3], nodes=11)]
+        assert [answer["report"]["predictors_from"] for answer in in_pieces] == [None, 0, 0, 0]
+        assert list(map(bits, in_pieces)) == list(map(bits, whole))
+
+
+def test_a_fit_that_has_lost_a_piece_of_its_predictors_chooses_them_all_again(tmp_path):
+    rings = Rings()
+    with Cluster(16, tmp_path) as cluster:
+        fit = cluster.new_fit(cluster.upload(rings.case(START).csv()))
+        answers = [cluster.evaluate(fit, point, nodes=16) for point in PATH[:2]]
+        # The one node that is left has the labels of all the pieces, but only a few of those.
+        for node in range(1, 16):
+            cluster.kill(node)
+            cluster.restart(node)
+        answers += [cluster.evaluate(fit, point, nodes=16) for point in PATH[2:]]
+        rings.judge(PATH, answers)
+        assert [answer["report"]["predictors_from"] for answer in answers] == [None, 0, None, 2]
+
+
 def test_points_that_are_submitted_together_share_predictors_and_have_the_same_bits_after_a_loss(tmp_path):
     rings = Rings()
     with Cluster(4, tmp_path) as cluster:

@@ -98,3 +98,8 @@ Several runs were lost to my own scripts, which wiped the nodes while one was un
 - Kept predictors still stop at four million sites, so a later point costs about four fifths of a first.
 - Each node holds 3 to 4 bytes for every site of the dataset, by a profile at ten million. Admission now counts 5, and not 10.
 - Draws, and leaving out whole sites, still load every row on every node.
+
+## A second try
+
+**The questions that need separate machines.** With [the search confined](confined-search.md), [predictors in pieces](predictors-in-pieces.md) and [digests in groups](digests-in-groups.md), do 496 machines of 4 GiB hold a hundred million sites?
+How long do a first and a later point take, do a fit and a map end, and does an evaluation outlive a zone? One machine holds twelve such nodes at most. So a quarter of the sites go first, on 124 machines.

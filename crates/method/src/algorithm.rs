@@ -62,6 +62,11 @@ pub trait Algorithm: Sync {
     /// What that `cost` becomes with the request's gradient.
     fn with_gradient(&self, job: &Job, workload: &Workload, cost: Cost) -> Cost;
 
+    /// How much of the memory in its cost it has freed by the time of a map: spread over the gang, and on each node.
+    fn freed_for_map(&self, _job: &Job, _workload: &Workload) -> [f64; 2] {
+        [0.0; 2]
+    }
+
     /// How much less memory than its cost says it needs on a gang of one.
     fn spared_alone(&self, _job: &Job, _threads: usize) -> f64 {
         0.0

@@ -56,8 +56,12 @@ impl Algorithm for ByWavelets {
         forecast::cost(&shape(job), machine, vectors, denser, difficulty, job.request.product)
     }
 
-    fn with_gradient(&self, job: &Job, _: &Workload, cost: Cost) -> Cost {
-        forecast::with_gradient(cost, &shape(job), job.request.generated().count())
+    fn with_gradient(&self, job: &Job, workload: &Workload, cost: Cost) -> Cost {
+        forecast::with_gradient(cost, &shape(job), workload.vectors, job.request.generated().count())
+    }
+
+    fn freed_for_map(&self, job: &Job, workload: &Workload) -> [f64; 2] {
+        forecast::freed_for_map(&shape(job), workload.vectors)
     }
 
     fn spared_alone(&self, job: &Job, threads: usize) -> f64 {

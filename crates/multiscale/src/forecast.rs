@@ -80,6 +80,12 @@ const IN_TIME_BYTES: f64 = 6e3;
 /// A node's halo there is dozens of ranges wide. It takes so many bytes for each of up to so many sites.
 const IN_TIME_HALO: [f64; 2] = [1.5e3, 600e3];
 
+/// With more sites than this, a gradient or a map is priced by its own phase, in which a node has freed much. With fewer it is added to
+/// the regressions' peak, which leaves room for a denser factor. See `journal/decisions/hundred-million.md`.
+const MOST_PRICED_AT_ONCE: usize = 1 << 21;
+/// The copies of the vectors that a node has during a map: by span, as the product, as residuals, and for its neighbours.
+const MAP_COPIES: f64 = 4.0;
+
 /// With this many `vectors`, if the factor is `denser` times as dense as usual.
 pub(super) fn cost(
     shape: &Shape,
@@ -122,17 +128,39 @@ pub(super) fn cost(
 
 /// With this many derivatives to generate. Each adds about a third to the traffic. They are taken in turn, so
 /// the near pairs of about one are there beside the vectors.
-pub(super) fn with_gradient(cost: Cost, shape: &Shape, generated: usize) -> Cost {
-    let (generated, [pairs, own_pairs]) = (generated as f64, Matrix::bytes(shape, 2..=shape.levels));
-    let pairs = if generated > 0.0 { pairs } else { 0.0 };
+pub(super) fn with_gradient(cost: Cost, shape: &Shape, vectors: usize, generated: usize) -> Cost {
+    let (of_derivatives, own_pairs) =
+        (of_derivatives(shape, vectors, generated), Matrix::bytes(shape, 2..=shape.levels)[1]);
+    let generated = generated as f64;
     Cost {
         seconds: cost.seconds * (1.0 + generated * DERIVING),
         bytes_moved: cost.bytes_moved * (1.0 + generated / 3.0) + 2.0 * shape.tiling.bytes_moved(),
-        bytes: cost.bytes
-            + 8.0 * shape.tiling.entries()
-            + generated * DERIVATIVE_BYTES * shape.n as f64
-            + pairs,
+        bytes: cost.bytes + 8.0 * shape.tiling.entries() + of_derivatives,
         bytes_per_node: cost.bytes_per_node + generated / 3.0 * own_pairs,
+    }
+}
+
+/// What so many `generated` derivatives add to a gang's memory.
+fn of_derivatives(shape: &Shape, vectors: usize, generated: usize) -> f64 {
+    let pairs = if generated > 0 { Matrix::bytes(shape, 2..=shape.levels)[0] } else { 0.0 };
+    let late = LATE_COPIES + ProductCost::new(shape.spans, 1, vectors, None).kept;
+    (pairs + generated as f64 * DERIVATIVE_BYTES * shape.n as f64 - freed(shape, vectors, 1.0 + late))
+        .max(0.0)
+}
+
+/// Over the gang, and on each node: its pairs, and most of its workspace.
+pub(super) fn freed_for_map(shape: &Shape, vectors: usize) -> [f64; 2] {
+    let on_each = Matrix::bytes(shape, 1..=shape.levels)[1] + (WORKSPACE_BYTES - MULTIPLYING_BYTES) as f64;
+    [freed(shape, vectors, MAP_COPIES), if shape.n > MOST_PRICED_AT_ONCE { on_each } else { 0.0 }]
+}
+
+/// How much less than at the regressions' peak a gang is taken to hold, once it has no pairs and so many `copies` of the vectors.
+fn freed(shape: &Shape, vectors: usize, copies: f64) -> f64 {
+    let more = (copies - EARLY_COPIES) * vector_bytes(shape, vectors);
+    if shape.n > MOST_PRICED_AT_ONCE {
+        (Matrix::bytes(shape, 1..=shape.levels)[0] - more).max(0.0)
+    } else {
+        0.0
     }
 }
 
@@ -143,10 +171,7 @@ pub(super) fn spared_alone(shape: &Shape, vectors: usize, generated: usize, thre
     let (copy, [pairs, own_pairs]) = (vector_bytes(shape, vectors), Matrix::bytes(shape, 1..=shape.levels));
     let (n, kept) = (shape.n as f64, ProductCost::new(shape.spans, 1, vectors, None).kept);
     let (factor, workspace) = (FACTOR_BYTES * n, workspace_bytes(n));
-    let of_derivatives = match generated {
-        0 => 0.0,
-        _ => Matrix::bytes(shape, 2..=shape.levels)[0] + generated as f64 * DERIVATIVE_BYTES * n,
-    };
+    let of_derivatives = of_derivatives(shape, vectors, generated);
     let in_a_gang = factor + EARLY_COPIES * copy + ((LATE_COPIES + kept) * copy).max(pairs);
     let regressing = UPPER_SHARE * (factor + LONE_COPIES * copy) + pairs.min(MOST_LONE_PAIRS) + workspace;
     let multiplying = factor + (LONE_COPIES + kept) * copy;

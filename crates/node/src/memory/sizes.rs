@@ -15,12 +15,14 @@ const ORDERED: u64 = 130;
 const ORDERING_THREAD: u64 = 6 << 20;
 const ORDERED_A_THREAD: u64 = 32_768;
 /// What a node has for each site of a stored dataset, whether it holds the site or not: the head, and the empty slots of tables.
-const OUTLINED: u64 = 5;
+const OUTLINED: u64 = 3;
 /// A site of a stored dataset that a node holds, beside the mean's vectors: as it was fetched, as it is used, and in the far field.
 const HELD: u64 = 240;
 /// The fullest node holds about this many times the root of the dataset's sites beyond its share: round it, in the pilot's
 /// samples, and under large cells that it was not sent. See `journal/bugs/fullest-node.md`.
 const SURROUNDING: usize = 260;
+/// But no more than this, since the search for predictors is confined in a dataset so large.
+const MOST_SURROUNDING: usize = 800_000;
 /// One copy of a site, with its noise, time and replicate.
 const SITE: u64 = 88;
 /// A row while its station is sought: a copy of its site, and the keys that are sorted.
@@ -122,7 +124,7 @@ pub fn inputs(n: usize, attempt: &Attempt) -> [u64; 2] {
         let row = HELD + if is_placed || attempt.stations().is_some() { SITE } else { 0 };
         let held = |rows: usize| row * rows as u64 + design(rows, attempt.terms() + of_transform(request));
         let sites = attempt.stations().unwrap_or(n);
-        let surrounding = (SURROUNDING * sites.isqrt()).min(sites / 2) * n / sites;
+        let surrounding = (SURROUNDING * sites.isqrt()).min(MOST_SURROUNDING).min(sites / 2) * n / sites;
         return [held(n), OUTLINED * n as u64 + held(surrounding) + besides];
     }
     let whole = dataset(n) + design(n, attempt.terms() + of_transform(request)) + ordered + placed;
