@@ -115,8 +115,8 @@ classes! {
     WithGradient [] "ending" "the check's sums, with the gradient's";
     Summand [span, tier] "krige" "what span {span} adds to the digest of its group in tier {tier}";
     Digest [part] "krige" "the digest of the solutions on part {part}";
-    MapReads [node] "krige" "the list of spans round the targets of node {node}";
-    Solutions [node] "krige" "the solutions that node {node} predicts from";
+    MapReads [round] "krige" "the list of spans near the targets of round {round}";
+    Solutions [nth] "krige" "collection {nth} of the solutions that a map predicts from";
     MapBatch [batch] "krige" "batch {batch} of the map";
     Map [] "krige" "the map";
     Done [] "ending" "the end of the work";

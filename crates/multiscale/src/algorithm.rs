@@ -23,6 +23,9 @@ const SITES_A_TIGHTENING: f64 = 1_000.0;
 /// And at any size by this.
 const LEAST_TIGHTENING: f64 = 30.0;
 
+/// With no more sites than this, a node keeps all that it has made of their basis, wherever its share goes.
+const MOST_FOR_ANY_STRETCH: usize = 1 << 21;
+
 /// This method.
 pub struct ByWavelets;
 
@@ -84,6 +87,14 @@ impl Algorithm for ByWavelets {
         job: &Job,
         Ingredients { problem, setup, budget, gang, .. }: Ingredients,
     ) -> Arc<dyn Factor> {
+        if let Some(place) = setup.place.filter(|_| job.sites > MOST_FOR_ANY_STRETCH) {
+            let before = |place: usize| match gang.shares.len() == gang.nodes {
+                true => gang.shares[..place].iter().map(|&share| f64::from(share)).sum(),
+                false => place as f64,
+            };
+            let all = before(gang.nodes);
+            crate::Kept::of(problem, shape(job).levels).move_to(before(place) / all..before(place + 1) / all);
+        }
         let factor = Multiscale::new(problem, setup, shape(job), budget);
         Arc::new(factor.shared_out(gang.shares).with_remedies(job).with_product(problem, job))
     }

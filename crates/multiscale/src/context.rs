@@ -21,6 +21,10 @@ use super::matrix::{Maker, Matrix, Readers};
 use super::reach::Reach;
 use super::shape::{FIRST_SHARED, Shape};
 
+/// Up to this many sites every node gets the predictors of the shared levels, which are a sixteenth of all. The owner of a band can
+/// then tell what each reader takes of it.
+const MOST_SHARED_WHOLE: usize = 1 << 22;
+
 /// The rotated variables of one block: by vector, and then by cell.
 pub(super) struct BlockData(pub Vec<[[f64; PANEL]; SIBLINGS]>);
 
@@ -178,6 +182,12 @@ impl Context {
     /// The levels whose readers are listed together with those of this one.
     pub fn foreseen_with(&self, level: usize) -> Range<usize> {
         if level == 0 { 0..1 } else { 1..self.shape.levels }
+    }
+
+    /// The levels whose predictors are handed on in pieces, if any are.
+    pub fn levels_in_pieces(&self) -> Range<usize> {
+        let most = if self.shape.n > MOST_SHARED_WHOLE { usize::MAX } else { FIRST_SHARED };
+        0..self.setup.depot.as_ref().map_or(0, |_| self.shape.levels.min(most))
     }
 
     /// Brings any pieces to hand that have the kept predictors of a node's patches in some `levels`. This may wait for other nodes.

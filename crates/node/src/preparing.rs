@@ -88,7 +88,8 @@ async fn prepare_within(
     if !node.anchors.supply(&node.ledger, (run, &lease.problem), &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
     }
-    attempt = attempt.with_depot(node.anchors.depot(&node.ledger, run));
+    let place = run.gang[..run.width].iter().position(|&member| member == node.endpoint.me());
+    attempt = attempt.with_depot(node.anchors.depot(&node.ledger, run)).at_place(place);
     if run.width > 1 && !run.is_alike {
         attempt = attempt.on_unlike_kernels();
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::predictors::OfBlock;
 
-/// The predictors of a run of blocks in each level.
+/// The predictors of a run of blocks in each of the first few levels, or in all.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece(Vec<Run>);
 
@@ -77,9 +77,6 @@ pub struct Left {
 
 /// Where one node leaves the pieces of a run, and gets those of an earlier one.
 pub trait Depot: fmt::Debug + Send + Sync {
-    /// The node's place in the gang, unless it has joined as an heir.
-    fn place(&self) -> Option<usize>;
-
     /// Holds a piece until the run has ended, in case the answer is to keep it.
     fn leave(&self, piece: Piece) -> Label;
 
@@ -122,6 +119,11 @@ impl Pieces {
     /// One for each piece that has a block.
     pub fn labels(&self) -> &[Label] {
         &self.labels
+    }
+
+    /// They have the blocks of this many levels, from the finest.
+    pub(crate) fn levels(&self) -> usize {
+        self.by_level.len()
     }
 
     /// The pieces that have any of some `blocks` of a level.
@@ -181,10 +183,6 @@ mod tests {
     }
 
     impl Depot for Shelf {
-        fn place(&self) -> Option<usize> {
-            None
-        }
-
         fn leave(&self, piece: Piece) -> Label {
             piece.label(([127, 0, 0, 1], 1).into())
         }

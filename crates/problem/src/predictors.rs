@@ -110,7 +110,7 @@ pub struct Choice {
 pub struct Predictors {
     /// For each level, the widest grain of a mixed block. A quad's number means the same only in the same basis.
     grains: Vec<f64>,
-    /// They have no blocks if the predictors are in pieces.
+    /// A level that is in the pieces has no blocks here.
     levels: Vec<Vec<OfBlock>>,
     pieces: Option<Pieces>,
 }
@@ -133,9 +133,9 @@ impl Predictors {
         self
     }
 
-    /// In the same basis, but in the pieces with these `labels`, none of which is at hand.
+    /// With the pieces of these `labels` in place of any that it had. None of them is at hand.
     pub fn in_pieces(&self, labels: Vec<Label>) -> Self {
-        Self { pieces: Some(labels.into()), ..Self::new(self.grains.clone()) }
+        Self { pieces: Some(labels.into()), ..self.clone() }
     }
 
     /// Those of their pieces, if they are in pieces.
@@ -210,7 +210,7 @@ impl Source {
     /// own.
     pub fn kept(&self, level: usize, block: usize) -> Option<(&OfBlock, f64)> {
         let Self::Kept { predictors, spare, .. } = self else { return None };
-        let list = match &predictors.pieces {
+        let list = match predictors.pieces.as_ref().filter(|pieces| level < pieces.levels()) {
             Some(pieces) => pieces.get(level, block),
             None => predictors.levels.get(level)?.get(block),
         };

@@ -86,6 +86,8 @@ pub struct Setup {
     pub predictors: Source,
     /// If those are kept in pieces, or are to be.
     pub depot: Option<Arc<dyn Depot>>,
+    /// This node's place in the gang, if it began with one. It says what to have at hand, and may change no bit.
+    pub place: Option<usize>,
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
     pub deflated: usize,
     seed: [u8; 32],
@@ -164,6 +166,7 @@ impl Setup {
             rank: None,
             predictors: Source::Chosen,
             depot: None,
+            place: None,
             deflated: 0,
             seed,
             has_odd_streams: false,

@@ -130,14 +130,15 @@ fn a_map_that_takes_distant_parcels_in_groups_agrees_and_is_sent_fewer_digests()
         let run = |attempt: &Attempt| {
             let read = DigestsRead::default();
             let (Verdict::Answer(answer), measures) =
-                Trial::on(8).run(&loaded, attempt.clone(), read.clone()).unwrap()
+                Trial::on(4).run(&loaded, attempt.clone(), read.clone()).unwrap()
             else {
                 panic!("no answer")
             };
-            (answer.prediction.unwrap(), read.0.get(), measures.elapsed)
+            let [digests, rounds] = read.0.get();
+            (answer.prediction.unwrap(), [digests / rounds, rounds], measures.elapsed)
         };
         let [(calm, few, elapsed), (ungrouped, all, _)] = [&grouped, &attempt].map(run);
-        assert!(all == 8 * 23 && few < all * 3 / 4, "{few} of {all}");
+        assert!(all == [23, 4] && few[0] < 23 * 3 / 4 && few[1] == 8, "{few:?} of {all:?}");
         assert_agree(&calm, &ungrouped);
         let faulty = Trial { faults: Faults::draw(1, 5, elapsed), ..Trial::on(5) };
         let faulty = faulty.answer(&loaded, grouped).prediction.unwrap();
@@ -145,15 +146,16 @@ fn a_map_that_takes_distant_parcels_in_groups_agrees_and_is_sent_fewer_digests()
     }
 }
 
-/// Counts the digests that all nodes collect.
+/// Counts the digests that all rounds collect, and those rounds.
 #[derive(Clone, Default)]
-struct DigestsRead(Rc<Cell<usize>>);
+struct DigestsRead(Rc<Cell<[usize; 2]>>);
 
 impl Spy for DigestsRead {
     fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
         if let (Class::MapReads, Outcome::Finished(reads, _)) = (tile.class, outcome) {
             // The numbers for the rows of the 23 parcels come first.
-            self.0.set(self.0.get() + reads.parts().iter().filter(|&&it| it >= 2 * 23).count());
+            let [digests, rounds] = self.0.get();
+            self.0.set([digests + reads.parts().iter().filter(|&&it| it >= 2 * 23).count(), rounds + 1]);
         }
     }
 }

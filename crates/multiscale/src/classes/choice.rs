@@ -21,7 +21,7 @@ impl TaskClass<1> for Choices {
     const CLASS: Class = Class::Choice;
 
     fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        self.0.shape.patches_on(node, 0..self.0.shape.levels).map(|patch| [patch])
+        self.0.shape.patches_on(node, self.0.levels_in_pieces().end..self.0.shape.levels).map(|patch| [patch])
     }
 
     fn home(&self, [patch]: [usize; 1]) -> Home {

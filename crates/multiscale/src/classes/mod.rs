@@ -85,9 +85,12 @@ pub(super) fn add_to(
     if let Some(depot) = &context.setup.depot {
         graph.add(piece::Pieces(context.clone(), depot.clone()));
         graph.choices.extend((0..shape.nodes).map(|node| Class::Piece.at([node])));
-    } else if context.setup.predictors.are_handed_on() {
+    }
+    if context.setup.predictors.are_handed_on() {
         graph.add(choice::Choices(context.clone()));
-        graph.choices.extend(patches.iter().map(|&patch| Class::Choice.at([patch])));
+        let whole =
+            patches.iter().filter(|&&patch| !context.levels_in_pieces().contains(&shape.level_of(patch).0));
+        graph.choices.extend(whole.map(|&patch| Class::Choice.at([patch])));
     }
     if !context.setup.gradient.is_empty() {
         let derivatives = context.derivatives.len() as f64;

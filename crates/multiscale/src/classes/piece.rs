@@ -19,7 +19,7 @@ pub(super) struct Pieces(pub Arc<Context>, pub Arc<dyn Depot>);
 impl Pieces {
     fn patches(&self, node: usize) -> impl Iterator<Item = usize> {
         let shape = &self.0.shape;
-        (0..shape.levels).flat_map(move |level| shape.patches_of_node(level, node))
+        self.0.levels_in_pieces().flat_map(move |level| shape.patches_of_node(level, node))
     }
 }
 
@@ -73,7 +73,7 @@ impl TaskClass<1> for Pieces {
             return Ok(None);
         }
         let Context { setup, shape, .. } = &*self.0;
-        self.0.fetch_predictors(node, 0..shape.levels)?;
+        self.0.fetch_predictors(node, self.0.levels_in_pieces())?;
         let mut searched = FxHashMap::default();
         for choice in &*choices {
             searched.extend(choice.blocks.iter().map(|(block, list)| ((choice.level, *block), list)));
@@ -82,7 +82,8 @@ impl TaskClass<1> for Pieces {
             let kept = || setup.predictors.kept(level, block).map(|(list, _)| list);
             searched.get(&(level, block)).copied().or_else(kept).cloned().unwrap_or_default()
         };
-        let piece = Piece::new((0..shape.levels).map(|level| shape.blocks_of_node(level, node)), list);
+        let piece =
+            Piece::new(self.0.levels_in_pieces().map(|level| shape.blocks_of_node(level, node)), list);
         announce(Summary::Piece(Arc::new(Left { label: self.1.leave(piece), searched: searched.len() })))
     }
 }

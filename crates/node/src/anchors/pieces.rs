@@ -40,14 +40,12 @@ impl Question for Keep {
 impl Anchors {
     /// This node's depot for a run.
     pub fn depot(&self, ledger: &Ledger, run: &Run) -> Arc<dyn Depot> {
-        let me = self.endpoint.me();
         Arc::new(OfRun {
             anchors: self.clone(),
             ledger: ledger.clone(),
             runtime: Handle::current(),
             run: run.run,
             owner: run.owner,
-            place: run.gang[..run.width].iter().position(|&member| member == me),
         })
     }
 
@@ -109,7 +107,6 @@ struct OfRun {
     runtime: Handle,
     run: RunId,
     owner: OwnerId,
-    place: Option<usize>,
 }
 
 impl fmt::Debug for OfRun {
@@ -119,10 +116,6 @@ impl fmt::Debug for OfRun {
 }
 
 impl Depot for OfRun {
-    fn place(&self) -> Option<usize> {
-        self.place
-    }
-
     fn leave(&self, piece: Piece) -> Label {
         let label = piece.label(self.anchors.endpoint.me().address);
         let (waiting, key) = (self.anchors.waiting.clone(), (self.run, label.checksum));

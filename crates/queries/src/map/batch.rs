@@ -6,7 +6,7 @@ use check::{Checked, Judge, Regressed};
 use farfield::{Rows, Sources, Treecode};
 use geometry::Half;
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
-use graph::{Allowance, Class, Failure, Seal, Stage, Summary};
+use graph::{Allowance, Class, Failure, Seal, Stage, Summary, Tile};
 use operator::add;
 use ptg::{Form, Home};
 use tile::{Dense, Intact, Precision, Sealed, checksum};
@@ -20,6 +20,11 @@ use super::stations::Stations;
 use super::ties::{Tie, tie};
 use super::{Judgement, Mapping};
 
+/// That of a batch, whose `least` key is 2, or of what is collected just before it.
+pub(super) fn rank(batch: usize, least: usize) -> u64 {
+    Stage::Map.rank(batch, 0, least)
+}
+
 pub(super) struct Batches {
     mapping: Arc<Mapping>,
     collection: Collection,
@@ -32,7 +37,7 @@ enum Collection {
         norms: OnceLock<Sealed<Vec<f64>>>,
         stations: OnceLock<Sealed<Box<Stations>>>,
     },
-    /// With a layout for each node, since one may stand in for another.
+    /// With a layout for each round.
     Parcels(Arc<Parcels>, Vec<OnceLock<Sealed<Layout>>>),
 }
 
@@ -90,8 +95,16 @@ impl Batches {
     }
 
     pub fn by_parcels(parcels: Arc<Parcels>) -> Self {
-        let layouts = (0..parcels.mapping.nodes).map(|_| OnceLock::new()).collect();
+        let layouts = parcels.rounds.iter().map(|_| OnceLock::new()).collect();
         Self { mapping: parcels.mapping.clone(), collection: Collection::Parcels(parcels, layouts) }
+    }
+
+    /// Those that a batch reads.
+    fn solutions(&self, at @ [batch]: [usize; 1]) -> Tile {
+        Class::Solutions.at([match &self.collection {
+            Collection::AllSites { .. } => self.home(at).node,
+            Collection::Parcels(parcels, _) => parcels.round_of(batch),
+        }])
     }
 
     /// The rows of a batch, from the node's `solutions`.
@@ -120,9 +133,9 @@ impl Batches {
                 self.predict(memory, index, checked, collected, pass)
             }
             Collection::Parcels(parcels, layouts) => {
-                let node = parcels.homes[index];
+                let round = parcels.round_of(index);
                 let layout =
-                    layouts[node].get_or_init(|| parcels.layout(&parcels.reads(node, checked)).into());
+                    layouts[round].get_or_init(|| parcels.layout(&parcels.reads(round, checked)).into());
                 let gathered = Gathered { parcels, layout, solutions };
                 let (mut norms, (stations, residuals)) = (vec![0.0; width], gathered.stations(index));
                 parcels.forest.tops().for_each(|top| add(&mut norms, gathered.digest(top).norms));
@@ -201,7 +214,7 @@ impl TaskClass<1> for Batches {
     }
 
     fn rank(&self, [batch]: [usize; 1]) -> u64 {
-        Stage::Map.rank(batch, 0, 0)
+        rank(batch, 2)
     }
 
     fn progress(&self, [batch]: [usize; 1]) -> f64 {
@@ -213,11 +226,11 @@ impl TaskClass<1> for Batches {
     }
 
     fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Solutions.at([self.home(at).node]), Class::Remeasured.at([])])
+        inputs([self.solutions(at), Class::Remeasured.at([])])
     }
 
     fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let solutions = whole([Class::Solutions.at([self.home(at).node])]);
+        let solutions = whole([self.solutions(at)]);
         self.mapping.checked(inputs[1]).map_or(Plan::Conclude(Summary::Nothing), |it| {
             Plan::RunOn((it, Seal::of_last(&inputs[..1])), solutions)
         })

@@ -10,7 +10,8 @@
 //! | `MapBatch`  |                            | its node's `Solutions`          | a row of numbers for each target    |
 //! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
 //!
-//! On a stored problem a node collects only the `parcels` round its targets. `MapReads` lists those, and each parcel has a
+//! On a stored problem a node collects only the `parcels` round its targets. It does so for a round of batches at a time.
+//! `MapReads` lists those, and each parcel has a
 //! `Digest` for the nodes that are far from it. So has each group of parcels, whose moments are the sum of their `Summand`s.
 //!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
@@ -294,6 +295,7 @@ impl Mapping {
             Some(_) => batch * self.working_nodes() / self.batches(),
             None => owners[batch].node,
         };
+        let homes = (0..self.batches()).map(node_of).collect_vec();
         let forest = Arc::new(Sealed::from(Forest::new(&self.frames, self.most_tops)));
         let parcels = Arc::new(Parcels {
             mapping: self.clone(),
@@ -304,7 +306,8 @@ impl Mapping {
             ),
             forest,
             parts,
-            homes: (0..self.batches()).map(node_of).collect(),
+            rounds: parcels::rounds(self, &homes),
+            homes,
             owners,
         });
         graph.add(summand::Summands(parcels.clone()));

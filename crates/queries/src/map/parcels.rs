@@ -47,6 +47,19 @@ const FEWEST_OFFERED: usize = 4;
 /// [most tops](super::MOST_TOPS) in parcels, a gap brings no more of them near than as many times fewer. A warning counts any
 /// variances that are then too large.
 const VAST: usize = 4;
+/// A round of such a dataset has at most this many batches, so that a node need not hold the surroundings of all its targets at once.
+const MOST_IN_ROUND: usize = 8;
+
+fn is_vast(mapping: &Mapping) -> bool {
+    mapping.frames.len() > VAST * mapping.most_tops
+}
+
+/// The [rounds](Parcels::rounds) of batches with these `homes`. Those between two multiples of a power of two lie close together.
+pub(super) fn rounds(mapping: &Mapping, homes: &[usize]) -> Vec<Range<usize>> {
+    let most = if is_vast(mapping) { MOST_IN_ROUND.min(mapping.most_tops / 2) } else { usize::MAX };
+    let starts = (0..homes.len()).filter(|&it| it % most == 0 || homes[it] != homes[it - 1]);
+    starts.chain([homes.len()]).tuple_windows().map(|(start, end)| start..end).collect()
+}
 
 pub(super) struct Parcels {
     pub mapping: Arc<Mapping>,
@@ -58,6 +71,8 @@ pub(super) struct Parcels {
     pub owners: Vec<Home>,
     /// The node of each batch.
     pub homes: Vec<usize>,
+    /// The batches of each *round*: a run of them that one node predicts from one collection.
+    pub rounds: Vec<Range<usize>>,
 }
 
 /// The number that names one of the two things that a node may collect of a parcel: its rows of `X`, or of
@@ -125,12 +140,17 @@ impl Parcels {
         [x.hi, y.hi, z.hi, x.lo, y.lo, z.lo, noise, kind as f64, fourth.hi, fourth.lo]
     }
 
-    /// What the batches of a node read, as sorted numbers from [`wanted`] and [`Self::wanted_digest`]. That includes the
+    /// The round that has a batch.
+    pub fn round_of(&self, batch: usize) -> usize {
+        self.rounds.partition_point(|round| round.end <= batch)
+    }
+
+    /// What the batches of a round read, as sorted numbers from [`wanted`] and [`Self::wanted_digest`]. That includes the
     /// digests of the forest's tops, for the norms of `X`.
-    pub fn reads(&self, node: usize, checked: &Checked) -> Vec<u32> {
+    pub fn reads(&self, round: usize, checked: &Checked) -> Vec<u32> {
         let (mapping, digest) = (&*self.mapping, |number| self.wanted_digest(number));
         let mut all = BTreeSet::from_iter(self.forest.tops().map(digest));
-        for batch in self.homes.iter().positions(|&home| home == node) {
+        for batch in self.rounds[round].clone() {
             if let Some(sites) = mapping.new_sites() {
                 let opened = self.treecode.opened(mapping.accuracy(checked), sites, mapping.batch(batch));
                 all.extend(opened.rows.into_iter().map(|parcel| wanted(parcel, false)));
@@ -144,7 +164,7 @@ impl Parcels {
         all.into_iter().collect()
     }
 
-    /// The layout for a node that [reads](Self::reads) these.
+    /// The layout for a round that [reads](Self::reads) these.
     pub fn layout(&self, reads: &[u32]) -> Layout {
         let mut numbers = 0;
         let mut next = |count: usize| {
@@ -218,7 +238,7 @@ impl Parcels {
         let widest =
             within(2.0 * least).iter().map(|it| self.diagonal(forest.frame(it.1))).fold(0.0, f64::max);
         let reach = self.reach(own, least, widest).max(RIM * depth);
-        if self.count() <= VAST * self.mapping.most_tops {
+        if !is_vast(&self.mapping) {
             return [reach; 2];
         }
         let gaps = within(reach).into_iter().map(|it| it.0).sorted_by(f64::total_cmp).collect_vec();

@@ -3,19 +3,29 @@
 use std::sync::Arc;
 
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs, whole};
-use graph::{Class, Seal, Stage, Summary, Tile};
+use graph::{Class, Seal, Summary, Tile};
 use itertools::Itertools;
 use ptg::{Form, Home};
 use tile::{Dense, Original, Precision};
 
 use super::parcels::{Layout, Parcels, wanted};
-use super::{Judgement, Mapping};
+use super::{Judgement, Mapping, batch};
 
-/// Announces what a node [reads](Parcels::reads). Finding that out takes too long for a plan.
+/// Announces what a round [reads](Parcels::reads). Finding that out takes too long for a plan.
 pub(super) struct MapReads(pub Arc<Parcels>);
 
-fn working_nodes(parcels: &Parcels) -> impl Iterator<Item = [usize; 1]> + Send + use<> {
-    parcels.homes.clone().into_iter().dedup().map(|node| [node])
+fn rounds_of(parcels: &Parcels, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + use<> {
+    let rounds = parcels.rounds.iter().positions(|round| parcels.homes[round.start] == node);
+    Vec::from_iter(rounds.map(|round| [round])).into_iter()
+}
+
+fn home(parcels: &Parcels, round: usize) -> Home {
+    Mapping::home_on(parcels.homes[parcels.rounds[round].start])
+}
+
+/// The share of all batches that come before a round.
+fn progress(parcels: &Parcels, round: usize) -> f64 {
+    parcels.rounds[round].start as f64 / parcels.homes.len() as f64
 }
 
 impl TaskClass<1> for MapReads {
@@ -24,24 +34,31 @@ impl TaskClass<1> for MapReads {
 
     const CLASS: Class = Class::MapReads;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        working_nodes(&self.0)
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        rounds_of(&self.0, node)
     }
 
-    fn home(&self, [node]: [usize; 1]) -> Home {
-        Mapping::home_on(node)
+    fn home(&self, [round]: [usize; 1]) -> Home {
+        home(&self.0, round)
     }
 
-    fn rank(&self, [node]: [usize; 1]) -> u64 {
-        Stage::Solutions.rank(1, 0, node)
+    fn rank(&self, [round]: [usize; 1]) -> u64 {
+        batch::rank(self.0.rounds[round].start, 0)
+    }
+
+    fn progress(&self, [round]: [usize; 1]) -> f64 {
+        progress(&self.0, round)
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {
         1
     }
 
-    fn inputs(&self, _: [usize; 1], _: usize) -> Inputs {
-        inputs([Class::Remeasured.at([])])
+    /// A round awaits the node's last batch before it, so that what that has read is freed first.
+    fn inputs(&self, [round]: [usize; 1], _: usize) -> Inputs {
+        let (homes, first) = (&self.0.homes, self.0.rounds[round].start);
+        let before = first.checked_sub(1).filter(|&batch| homes[batch] == homes[first]);
+        inputs([Class::Remeasured.at([])].into_iter().chain(before.map(|batch| Class::MapBatch.at([batch]))))
     }
 
     fn plan(&self, _: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Judgement> {
@@ -55,8 +72,8 @@ impl TaskClass<1> for MapReads {
         0
     }
 
-    fn run(&self, _: &Node, [node]: [usize; 1], (): &mut (), steps: &[Step<Judgement>]) -> Ran {
-        announce(Summary::Parts { parts: self.0.reads(node, steps[0].task).into(), sums: None })
+    fn run(&self, _: &Node, [round]: [usize; 1], (): &mut (), steps: &[Step<Judgement>]) -> Ran {
+        announce(Summary::Parts { parts: self.0.reads(round, steps[0].task).into(), sums: None })
     }
 }
 
@@ -70,7 +87,7 @@ struct Source {
     tile: Tile,
 }
 
-/// A step for what the node reads, one for each digest and each tile of the solution, and one to finish.
+/// A step for what the round reads, one for each digest and each tile of the solution, and one to finish.
 pub(super) struct Surroundings {
     parcels: Arc<Parcels>,
     sources: Vec<Source>,
@@ -103,16 +120,28 @@ impl TaskClass<1> for Surroundings {
 
     const CLASS: Class = Class::Solutions;
 
-    fn range(&self, _: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
-        working_nodes(&self.parcels)
+    fn range(&self, node: usize) -> impl Iterator<Item = [usize; 1]> + Send + 'static {
+        rounds_of(&self.parcels, node)
     }
 
-    fn home(&self, [node]: [usize; 1]) -> Home {
-        Mapping::home_on(node)
+    fn home(&self, [round]: [usize; 1]) -> Home {
+        home(&self.parcels, round)
     }
 
-    fn rank(&self, [node]: [usize; 1]) -> u64 {
-        Stage::Solutions.rank(2, 0, node)
+    fn rank(&self, [round]: [usize; 1]) -> u64 {
+        batch::rank(self.parcels.rounds[round].start, 1)
+    }
+
+    fn progress(&self, [round]: [usize; 1]) -> f64 {
+        progress(&self.parcels, round)
+    }
+
+    fn last_reader(&self, [round]: [usize; 1]) -> u64 {
+        batch::rank(self.parcels.rounds[round].end - 1, 2)
+    }
+
+    fn is_private(&self, _: [usize; 1]) -> bool {
+        true
     }
 
     fn steps(&self, _: [usize; 1]) -> usize {
@@ -154,7 +183,7 @@ impl TaskClass<1> for Surroundings {
             Some(open) => open,
             None => {
                 let layout = parcels.layout(&steps[0].task.0);
-                node.memory.take((layout.numbers * size_of::<f64>()) as u64)?;
+                node.memory.check_for((layout.numbers * size_of::<f64>()) as u64)?;
                 let tile = Dense::carrying_zeros(layout.numbers);
                 (layout, tile)
             }
@@ -164,7 +193,9 @@ impl TaskClass<1> for Surroundings {
             let Some(Source { parcel, is_image, .. }) = self.source(step.index) else {
                 (0..parcels.count())
                     .for_each(|parcel| parcels.subtract_data(parcel, &mut all[layout.rows(parcel, true)]));
-                return Seal::finish(Original::verbatim(tile));
+                let tile = Original::verbatim(tile);
+                node.memory.take_for(&tile)?;
+                return Seal::finish(tile);
             };
             match is_image {
                 Some(is_image) => parcels.add(step.operand(0), &mut all[layout.rows(parcel, is_image)]),
