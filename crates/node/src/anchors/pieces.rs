@@ -68,7 +68,7 @@ impl Anchors {
             let keep = Keep { run: run.run, checksum: label.checksum, owner: run.owner, others };
             let holders = match maker == self.endpoint.me().address {
                 true => self.clone().keep_piece(keep).await,
-                false => calls::ask(&self.endpoint, maker, &keep, 3 * TIMEOUT).await?,
+                false => persistently(|| calls::ask(&self.endpoint, maker, &keep, 2 * TIMEOUT)).await?,
             };
             let mut label = label.clone();
             label.holders = holders;
@@ -81,6 +81,14 @@ impl Anchors {
         let Some(piece) = self.waiting.lock().get(&(run, checksum)).cloned() else { return Vec::new() };
         let Some(file) = self.write(move || postcard::to_stdvec(&*piece)).await else { return Vec::new() };
         self.share(checksum, owner, &file, others.into_iter()).await
+    }
+}
+
+/// A first contact can take seconds, and in a wide gang one late answer would cost all the predictors. So it tries twice.
+async fn persistently<T, F: Future<Output = Option<T>>>(attempt: impl Fn() -> F) -> Option<T> {
+    match attempt().await {
+        None => attempt().await,
+        found => found,
     }
 }
 
@@ -134,7 +142,10 @@ impl Depot for OfRun {
         let fetched = async move {
             let is_wanted = |piece: &Piece| piece.checksum() == checksum;
             match anchors.read_own(checksum, is_wanted).await {
-                None => anchors.read_from((checksum, owner), holders, &[], is_wanted).await,
+                None => {
+                    persistently(|| anchors.read_from((checksum, owner), holders.clone(), &[], is_wanted))
+                        .await
+                }
                 own => own,
             }
         };
