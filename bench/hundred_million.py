@@ -64,7 +64,7 @@ class Steps:
             body = b"x,y,value\n" + self._rows(parts[nth]).tobytes()
             self.cluster.client().call("POST", f"{upload}/parts/{nth + 1}?doubles=3", body)
 
-        with ThreadPoolExecutor(24) as pool:
+        with ThreadPoolExecutor(48) as pool:
             list(pool.map(send, range(len(parts))))
         self.notes["dataset"] = self.client.call("POST", f"{upload}/finish?missing=none")["id"]
         return True
