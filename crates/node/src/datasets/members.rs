@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use transport::{Endpoint, Peer};
+use transport::Endpoint;
 
 use super::files::{File, Files};
 use super::rows::{Rows, wait_for};
@@ -94,8 +94,6 @@ pub struct Members {
     asking: Arc<Asking>,
     /// The parts that this node has read, for when it must read them again.
     parts: Mutex<HashMap<usize, Arc<Rows>>>,
-    /// The members of the first gang in which this node made such a record as lasts with the form.
-    first_gang: OnceLock<Vec<Peer>>,
     files: Arc<Files>,
     forms: Arc<TypedForms>,
     runtime: Handle,
@@ -124,7 +122,6 @@ impl Members {
         Self {
             asking: asking.into(),
             parts,
-            first_gang: OnceLock::new(),
             files: files.clone(),
             forms: forms.clone(),
             runtime: Handle::current(),
@@ -200,12 +197,6 @@ impl Gang for Members {
         }
         let asked = AbortOnDropHandle::new(self.runtime.spawn(self.asking.clone().fetch_each(wanted)));
         Box::new(|| wait_for(&self.runtime, asked).map_err(|why| Unreadable::Unavailable(why.to_string()))?)
-    }
-
-    fn has_changed(&self) -> bool {
-        self.asking
-            .with_run(Run::survivors)
-            .is_ok_and(|now| *self.first_gang.get_or_init(|| now.clone()) != now)
     }
 
     fn seek(&self, wanted: &Wanted) -> Option<Section> {
