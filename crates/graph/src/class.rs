@@ -270,7 +270,7 @@ impl Node {
         self.saw_damage.fetch_or(!tile.is_intact(), Relaxed);
     }
 
-    /// The same but once, for a large tile that many tasks read, and that is kept to the end anyway.
+    /// The same but once, for a large tile that many tasks read, and that is kept until then anyway.
     pub(super) fn inspect_at_the_end(&self, tile: &Held) {
         let mut all = self.to_inspect.lock().unwrap_or_else(PoisonError::into_inner);
         if !all.iter().any(|other| other.numbers().is_same(tile.numbers())) {
@@ -278,10 +278,15 @@ impl Node {
         }
     }
 
-    /// Whether all those tiles were intact.
-    pub(super) fn passes_inspection(&self) -> bool {
+    /// Looks at those now, and lets go of them.
+    pub fn inspect_what_was_put_off(&self) {
         let last = std::mem::take(&mut *self.to_inspect.lock().unwrap_or_else(PoisonError::into_inner));
         last.iter().for_each(|tile| self.inspect(tile));
+    }
+
+    /// Whether all those tiles were intact.
+    pub(super) fn passes_inspection(&self) -> bool {
+        self.inspect_what_was_put_off();
         !self.saw_damage.load(Relaxed)
     }
 

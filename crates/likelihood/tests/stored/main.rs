@@ -7,10 +7,11 @@ mod models;
 mod order;
 mod pilot;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use common::{Spy, Trial, assert_well_formed, far_field, multiscale, reshaped_csv};
 use covariance::simulate::{Case, Simulation as Draw};
@@ -146,12 +147,16 @@ fn a_map_that_takes_distant_parcels_in_groups_agrees_and_is_sent_fewer_digests()
     }
 }
 
-/// Counts the digests that all rounds collect, and those rounds.
+/// Counts the digests that all rounds collect, and those rounds. Makes sure that a node has one round's collection at a time.
 #[derive(Clone, Default)]
-struct DigestsRead(Rc<Cell<[usize; 2]>>);
+struct DigestsRead(Rc<Cell<[usize; 2]>>, Rc<RefCell<HashMap<Node, Weak<dyn Send + Sync>>>>);
 
 impl Spy for DigestsRead {
-    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+    fn after(&self, node: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        if let (Class::Solutions, Outcome::Finished(_, Some(data))) = (tile.class, &outcome) {
+            let before = self.1.borrow_mut().insert(node, data.numbers().watch());
+            assert!(before.is_none_or(|it| it.strong_count() == 0), "node {node} has kept a collection");
+        }
         if let (Class::MapReads, Outcome::Finished(reads, _)) = (tile.class, outcome) {
             // The numbers for the rows of the 23 parcels come first.
             let [digests, rounds] = self.0.get();

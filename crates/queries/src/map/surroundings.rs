@@ -72,7 +72,9 @@ impl TaskClass<1> for MapReads {
         0
     }
 
-    fn run(&self, _: &Node, [round]: [usize; 1], (): &mut (), steps: &[Step<Judgement>]) -> Ran {
+    fn run(&self, node: &Node, [round]: [usize; 1], (): &mut (), steps: &[Step<Judgement>]) -> Ran {
+        // The node would otherwise hold the last round's collection to the end.
+        node.inspect_what_was_put_off();
         announce(Summary::Parts { parts: self.0.reads(round, steps[0].task).into(), sums: None })
     }
 }
