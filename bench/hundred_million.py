@@ -5,9 +5,10 @@
     bench/hundred_million.py rings upload first later --server URL,URL     needs NumPy
     bench/hundred_million.py rings fit map --server URL,URL
 
-The values are rounded to thousandths, so that a hundred million take 200 MB, and the exact answers are those of the rounded values.
-The ids of the dataset and the fit are noted in rings.json, so each step may be run by itself: `later` while a zone is destroyed, say.
-A map is held against dense kriging from each target's nearest sites. Exits with 1 if an answer is wrong.
+The values are rounded to thousandths, so that a hundred million take 200 MB. The exact answers are for the rounded
+values. The ids of the dataset and the fit are noted in rings.json, so each step may be run by itself: `later` while a
+zone is destroyed, say. A map is held against dense kriging from each target's nearest sites. Exits with 1 if an answer
+is wrong.
 """
 
 import argparse
@@ -26,7 +27,7 @@ import numpy as np
 TRUTH = {"variance": 1.0, "range": 0.1, "smoothness": 0.5, "nugget": 0.1}
 POINTS = [TRUTH, TRUTH | {"range": 0.101, "nugget": 0.0995}, TRUTH | {"range": 0.099, "nugget": 0.1003}]
 ROWS_IN_A_PART = 250_000
-# A map has this many cells a side, of which so many are checked, each from the sites up to so many rings and places away.
+# The cells along a map's side; how many cells are checked; and from up to how many rings and places away.
 SIDE, CHECKED, WINDOW = 1000, 12, 25
 MIDDLES = (np.arange(SIDE) + 0.5) / SIDE
 Json = dict[str, Any]
@@ -86,7 +87,7 @@ class Steps:
         path = "/v1/fits/" + self.client.call("POST", "/v1/fits", request)["id"]
         fit = self._await(path)
         for evaluation in self.client.call("GET", f"{path}/evaluations")["evaluations"]:
-            print("  evaluation", json.dumps({it: evaluation.get(it) for it in ("parameters", "loglik", "report", "error")}))
+            print("  evaluation", json.dumps(evaluation))
         print("  fit", json.dumps(fit))
         # Twice the gain over the truth has a chi-squared distribution with four degrees of freedom.
         return bool(fit.get("converged") and 0 <= 2 * (fit["loglik"] - self.notes["exact"][0]) < 24)
@@ -110,7 +111,8 @@ class Steps:
         cells = [*among_data[[0, -1]], *np.random.default_rng(1).choice(among_data, CHECKED - 2)]
         means, variances = np.array([self._krige(places[cell]) for cell in cells]).T
         shift, ratios = np.abs((found[cells, 0] - means) / np.sqrt(variances)).max(), found[cells, 1] / variances
-        print(f"  {answer['prediction']}\n  means within {shift:.1e} standard errors; variances {min(ratios):.5f} to {max(ratios):.5f}")
+        print(" ", answer["prediction"])
+        print(f"  means within {shift:.1e} standard errors; variances {min(ratios):.5f} to {max(ratios):.5f}")
         return bool(len(found) == len(places) and shift < 0.01 and np.abs(ratios - 1).max() < 0.011)
 
     def _rows(self, sites: np.ndarray) -> np.ndarray:
@@ -118,11 +120,14 @@ class Steps:
         return np.column_stack([coordinates.astype(float), self.thousandths[sites] / 1000])
 
     def _krige(self, place: complex) -> tuple[float, float]:
-        ring, along = np.searchsorted(self.radii, abs(place)), round(np.angle(place) / (2 * np.pi) * self.count)
+        ring = int(np.searchsorted(self.radii, abs(place)))
+        along = round(np.angle(place) / (2 * np.pi) * self.count)
         rings = np.arange(max(ring - WINDOW, 0), min(ring + WINDOW, len(self.radii)))
-        rows = self._rows((self.count * rings[:, None] + np.arange(along - WINDOW, along + WINDOW) % self.count).ravel())
+        places = np.arange(along - WINDOW, along + WINDOW) % self.count
+        rows = self._rows((self.count * rings[:, None] + places).ravel())
         sites = rows[:, 0] + 1j * rows[:, 1]
-        among, across = (TRUTH["variance"] * np.exp(-np.abs(sites - it) / TRUTH["range"]) for it in (sites[:, None], place))
+        distances = np.abs(sites - sites[:, None]), np.abs(sites - place)
+        among, across = (TRUTH["variance"] * np.exp(-it / TRUTH["range"]) for it in distances)
         weights = np.linalg.solve(among + TRUTH["nugget"] * np.eye(len(sites)), across)
         return weights @ rows[:, 2], TRUTH["variance"] - weights @ across
 
@@ -131,7 +136,7 @@ class Steps:
         while (found := self.client.call("GET", f"{path}?wait=3"))["state"] in ("queued", "running"):
             if time.time() > shown + 10:
                 shown = time.time()
-                print(f"  {shown - began:.0f} s:", *(str(found[it])[:200] for it in ("progress", "waiting_for", "notice") if it in found))
+                print(f"  {shown - began:.0f} s:", *(found.get(it, "") for it in ("progress", "waiting_for", "notice")))
         print(f"  {found['state']} after {time.time() - began:.1f} s")
         return dict(found)
 
@@ -169,7 +174,8 @@ def main() -> int:
             harness.write_json(options.stem.with_suffix(".json"), steps.notes)
             are_right &= is_right
         peaks = sorted(node["peak_rss_bytes"] >> 20 for node in cluster.workers().values())
-        print(f"peak MiB of {len(peaks)} nodes: median {peaks[len(peaks) // 2]}, 90% {peaks[len(peaks) * 9 // 10]}, most {peaks[-3:]}")
+        median, high = peaks[len(peaks) // 2], peaks[len(peaks) * 9 // 10]
+        print(f"peak MiB of {len(peaks)} nodes: median {median}, 90% {high}, most {peaks[-3:]}")
     return int(not are_right)
 
 

@@ -43,7 +43,7 @@ An evaluation that a free search can answer must not be refused, or go to a dear
 - The retry is recorded as `Crowded`, and the limit is read off that record. A flag would have changed how an attempt is encoded in the ledger.
 
 So such an evaluation may check twice as many attempts. A fit does not hand the lifting on, so each of its points that chooses predictors tries a confined search first.
-Admission still allows for the sites that a free search held, and `cholla plan` still asks for 603 machines. Both await a real run.
+Admission [allows only for a confined search](hundred-million.md#admission).
 
 ## What a site still takes
 
@@ -62,7 +62,6 @@ The peak is 8 to 8.4 kB for each site of a node's share, on any node. We put thi
 
 *Still to do,* with the gains that we estimate:
 
-- To tell the nodes only which parts the total wants measured again: node 0 would not send 1.9 MB to each of 495 others. The nodes of a map read the whole sums besides.
 - To put the far pairs of the upper levels in the window, and forget each level when it is done: 250 to 500 MB in that phase. It would also bound a rim below 2^21 sites.
 - To drop the moments and the halo's rotations before the product: 380 MB in the last phase, which is the peak only once the step above is taken. They lie in write-once slots that readers borrow from, and later points use them again.
 - To drop the encoded records once they are decoded: 78 MB. But those are the copies that a node relays to others, so it would have to encode them again on demand.
@@ -77,14 +76,13 @@ They are refused today. These terms grow with the whole dataset, and not with a 
 | Every node decodes all cells from level 2 up, and all grains and boxes | `geometry/src/stored/cells.rs`, `multiscale/src/moments.rs` | 157 MB * | 1.6 GB |
 | It also keeps those records encoded, and a relay sends them four times | `geometry/src/stored/records.rs` | 78 MB * | 0.8 GB |
 | The graph lists all patches, spans and subtotals | `multiscale/src/classes/mod.rs`, `graph/src/totals.rs` | 44 MB, 0.2 s * | 0.44 GB |
-| The sums list every coarse square. Node 0 sends them to all | `check/src/lib.rs` | 0.9 GB | 190 GB |
+| One node lists the error of every coarse square | `multiscale/src/classes/coarse_inverse.rs` | 1.9 MB | 190 MB |
 | Seven levels leave a large coarse matrix | `geometry/src/order/hierarchy.rs` | 6,112 rows * | 61,000 rows, 76 Tflop |
 | Its inverse, if that is wanted, is dense and on one node | `multiscale/src/classes/coarse_inverse.rs` | 0.3 GB | 30 GB |
 | Its 36 nodes pull from every branch | `multiscale/src/reach.rs` | 390 to 403 peers, where others have 18 to 147 * | all to all |
 | Each bucket asks each slice, with one message a page | `geometry/src/stored/buckets.rs` | 3 million fetches, 4 s | 60 million, 40 s |
 | One node joins the surveys of the cells | `geometry/src/stored/cells.rs` | 2.5 s * | 25 s |
 | One node takes a note from every span | `operator/src/far_field/tolerances.rs` | 24,400 steps, 20 MB | 200 MB |
-| No predictors are kept above four million sites | `likelihood/src/policy/anchor.rs` | every point is a first | the same |
 | A rank's key has 18 bits, and patches use it | `graph/src/order.rs` | 105,910 patches * | it overflows from 248 million sites |
 
 So a billion need more levels, wider keys, and a shuffle with one message for each pair of nodes.

@@ -27,6 +27,11 @@ Above 256 parcels, they are gathered four by four until at most 256 boxes are le
 | Groups of sixteen | Half the summands, but by a count twice the digests on a node. Not built. |
 | Groups at any size | On the sphere a summand takes over ten times as long, which a small gang would not win back. |
 
+## Rounds
+
+A node's targets lie over 50 to 85 parcels, and it collected all of those and their surroundings at once: up to 1 GB. Above 1,024 parcels it now collects for eight batches at a time, which is 200 to 400 MB, and frees that before the next *round*.
+The rounds do not overlap, so a node waits for each one's tiles, and fetches the distant digests again. To overlap them would hold two at a time.
+
 ## Targets deep in a gap
 
 Such a target is offered every site within four times its distance from the data. In the hole of the rings that is all of them. So above 1,024 parcels, a batch that would have over 64 near it takes the nearest 33, and samples of the rest.

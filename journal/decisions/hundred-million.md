@@ -103,3 +103,48 @@ Several runs were lost to my own scripts, which wiped the nodes while one was un
 
 **The questions that need separate machines.** With [the search confined](confined-search.md), [predictors in pieces](predictors-in-pieces.md) and [digests in groups](digests-in-groups.md), do 496 machines of 4 GiB hold a hundred million sites?
 How long do a first and a later point take, do a fit and a map end, and does an evaluation outlive a zone? One machine holds twelve such nodes at most. So a quarter of the sites go first, on 124 machines.
+
+### A quarter, on 124 machines
+
+`bench/hundred_million.py` with 24,998,772 sites, `quick` builds with a sampling profiler of the heap, and the nodes' default settings, in sixteen zones. Each figure is of one run. [The client's lines](../runs/results/quarter-of-a-hundred-million.txt).
+
+| Step | Seconds | Off by | MB live: the median node, the fullest |
+|---|---|---|---|
+| the upload | 15, 12 | | |
+| a first point, of which ordering took 10 | 50 | 3e-11 | 1,586, 2,135 |
+| later points, on predictors in pieces | 24, 21 | 2e-11, 5e-11 | 1,384, 1,813 |
+| another, with a zone of eight killed after 6 s | 37, with no retry | 9e-12 | |
+| the next, on the 116 that were left | 24 | 4e-10 | |
+| a whole fit with standard errors, in the second cluster | 164: 21 for its start, and then 64, 42 and 37 | every estimate within 1.2 standard errors of the truth | 2,210, over 2,476 |
+| a map of a million cells | **failed as `too_large`, in both clusters** | | 2,600 to 2,950, 3,300 |
+
+The fit took 3.7 more than the truth in twice the log-likelihood, with four parameters.
+
+| A later point, traced: seconds | Half of the machines had ended | 90% | The last | In tasks | Waiting before them |
+|---|---|---|---|---|---|
+| the basis | 2.6 | 3.2 | 3.3 | 0.4 | |
+| regressions | 10.4 | 11.1 | 11.7 | 7.4 | 0.8 |
+| probes | 11.9 | 12.0 | 12.1 | 0.7 | 2.7 |
+| packages | 13.8 | 13.9 | 14.0 | 0.9 | 0.8 |
+| products | 16.5 | 17.1 | 18.0 | 2.7 | 0.1 |
+| the check | 18.7 | 18.8 | 18.8 | 0.5 | 0.5 |
+
+That point took 20.5 s. Its tasks, spread evenly, would take 10.3, which is the limit for this arithmetic. The last tenth of the machines had 1.09 times the mean's regressions, and 1.30 times its products, so they were last for having more to do.
+Over a later point a core spent 54% in tasks, 3% in the node's other threads, 10% in the kernel and the network's tunnel, and 29% idle. Other guests took 4%, and the disk none. Over the first point it was 47, 5, 12 and 32%.
+
+### What the quarter showed
+
+| Fault | Cause | What was done |
+|---|---|---|
+| The first cluster's fit ran out of memory, with 2.8 GB live on the median node | Shares follow the measured rates, so a node's stretch of the order moves by about its own length. It kept the moments and rotations of every stretch that it had had: about 1,100 MB, where one takes 300 | Above 2^21 sites a node drops its basis once its stretches cover 1.5 shares. The second cluster's fit then passed, but that cluster had also run nothing before it |
+| The first map had 1,035 MB of solutions on one node | A node collected the surroundings of all its targets at once | [Rounds](digests-in-groups.md#rounds) |
+| The second map had 1,132 to 1,233 MB | Each round's tile was held for its inspection at the end | It is inspected and freed when the next round begins. **That is tested only in the simulator** |
+| In three of four attempts at a map the gang stood idle for 35 to 50 s, at the near pairs of the upper levels | **Not found.** Single nodes were busy in turn, outside their workers, so one reader seems to ask for records one by one that their homes must make again | *Failed:* to let a new home seek a piece's cells at its readers. The wait was still 40 s. It is in "Bound what a node of a large gang holds when its share moves, and in a map", and was taken out again |
+
+*Wrong guess:* that steps 4 to 6 of [the list](confined-search.md#what-a-site-still-takes) would be needed. A plain point has 1.4 to 1.6 GB live, and what filled the nodes was none of those. They are not built.
+
+### Admission
+
+The surroundings that it allows for now stop at 800,000 sites, and the tables over the whole dataset count 3 bytes a site, as measured. Above 2^21 sites a gradient and a map are priced by their own phases, in which the near pairs are gone.
+For the quarter it sets aside 2.1 GiB with a gradient, which is the median node's live memory. The fullest tenth have at least an eighth more. They take that from the receive budget, of which no node used over 210 MB.
+For a hundred million on 496 it sets aside 2.25 GiB, or 2.30 with a gradient, of the 2.58 that such a machine has for runs. **Those are extrapolated.**

@@ -14,6 +14,10 @@ From 16 nodes or four million sites, each place of the gang makes one *piece* of
 - The engine may not wait for a piece while it plans. Where it lacks one, as an heir may, it guesses what to send for, as it does without kept predictors. That changes no bit.
 - A block whose piece is lost may not choose its own predictors, since its patch could then be made twice with different columns. The attempt starts over, and chooses them all.
 
+- Up to 2^22 sites only the two finest levels are in pieces. A band's owner works out what each reader takes of it, from the readers' predictors above those, which are a sixteenth of all. With more sites, bands are pulled.
+
+On 25 million sites a later point took 21 to 24 s, and a first 40 without its ordering. On a gang of 41 with 800,000 sites, a new anchor's file falls from about 2.4 MB for each node to a tenth of that, by a count. **We have not timed that.**
+
 | Other ways | |
 |---|---|
 | Records of the stored form | Those can be made again from the dataset, and predictors cannot. They are also only in memory. |
