@@ -115,3 +115,33 @@ impl Forest {
         least
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On the sphere the runs go round the globe, and over the date line. In space they also move along the fourth axis.
+    #[test]
+    fn no_frame_is_nearer_to_a_run_than_to_a_group_that_has_it() {
+        for is_spherical in [false, true] {
+            let frame = |nth: usize| {
+                let along = (100.0 + 11.0 * nth as f64 + 180.0) % 360.0 - 180.0;
+                let (across, up) =
+                    (7.0 * (nth % 5) as f64, if is_spherical { 0.0 } else { (nth % 3) as f64 });
+                let frame = Frame::of(
+                    [[along, across, up], [along + 0.3, across + 0.1, up]].into_iter(),
+                    is_spherical,
+                );
+                frame.with_fourth(if is_spherical { [0.0; 2] } else { [9.0, 10.0].map(|it| it * nth as f64) })
+            };
+            let forest = Forest::new(&Vec::from_iter((0..37).map(|nth| (nth..nth + 1, frame(nth)))), 4);
+            assert_eq!([forest.tiers(), forest.tops().len()], [3, 3]);
+            for (group, other) in itertools::iproduct!(37..forest.count(), (0..60).map(frame)) {
+                assert_eq!(forest.runs(group), forest.sites(group));
+                assert!(
+                    forest.runs(group).all(|run| forest.frame(group).gap(&other) <= frame(run).gap(&other))
+                );
+            }
+        }
+    }
+}

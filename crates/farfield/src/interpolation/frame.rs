@@ -224,7 +224,10 @@ impl Frame {
                 frames.iter().all(|it| it.half[axis] == 0.0 && it.centre[axis] == frames[0].centre[axis]);
             if is_flat { 0.0 } else { 4.0 * f64::EPSILON * size }
         };
-        let mut all = all.widened([0, 1, 2].map(margin));
+        let fourth = frames
+            .iter()
+            .fold(frames[0].fourth, |[low, high], it| [low.min(it.fourth[0]), high.max(it.fourth[1])]);
+        let mut all = all.widened([0, 1, 2].map(margin)).with_fourth(fourth);
         if is_spherical {
             all.half[0] = all.half[0].min(180.0);
         }
