@@ -13,6 +13,8 @@ where it added the one nugget. The scales, the bound (Lemma 25), the maps and th
 | merged into one station | the weights depend on every nugget, so the information needs sums for each pair of kinds |
 | **a station for each kind** | each station has one nugget. Two nuggets then meet only through the mean, in one term of the information |
 
+At 800,000 even sites, with one in twenty a reference, the fit took 188 core-seconds, and 146 with one nugget. Both took two evaluations.
+
 ## Coefficients that vary over the map
 
 They are further blocks of [random effects](effects.md), with any loadings in place of indicators. So they need no new method, and each knot costs one more vector.
@@ -37,10 +39,26 @@ The study's simulation with the fresh seed 7 has 100,000 cheap sensors, 600 refe
 
 About three fifths of the fit is its survey, which carries the knots' vectors through every block. Two exact evaluations followed.
 
+`tests/calibration.py inference fusion` fits 100 datasets of 400 sites for each of these, with two nuggets and two slopes on about 36 knots each.
+
+| | Its 95% interval missed | The true value was rejected at 5% |
+|---|---|---|
+| `nugget2`, by REML | 6 | 5 |
+| `slope_variance`, by REML | 6 | 6 |
+| `slope_variance2`, a bias that a column of 0 and 1 loads | 1 | 1 |
+| the same where it is zero | 0 | 0 |
+
+So the last two err on the safe side. We have not found why.
+
 ## The effects of many stations
 
 An effect that one station has to itself moves only that station's mean. So its variance joins that mean's noise, and it needs no vector. That is done from 501 levels on, or from 1,001 if there are new sites.
 A new site with such a level would need the covariance `t` with one station, which the maps' regressions and their treecode do not have. It takes the indicators up to their limit, which is now that of the knots, and is refused beyond.
-The survey has the effects in each block's matrix.
+The survey has the effects in each block's matrix. A fit of 100,000 stations with three rows each took 37 core-seconds.
 
 Not done: under `spacetime` a site's effect spans many stations. It still needs an indicator, and `network` remains the model for thousands of sites in time.
+
+## A start in place of the survey
+
+A start that has every parameter is held against one climb from the usual guess, on the survey's sample. Unless that ends clearly higher, the rounds on more sites begin at the start.
+On 100,000 sensors that saves about 4 core-seconds, but an exact evaluation takes 6.5, and whether a second is needed is chance. Two later hours took 17 and 23 with `--start`, and 21 and 18 without. So the gain is small for a plain model.

@@ -45,3 +45,11 @@ def test_the_shell_keeps_the_slopes_of_a_fit(sensors, tmp_path):
     assert pd.read_csv(tmp_path / "map.csv")["mean"].to_numpy() == pytest.approx(means, rel=1e-6)
     refused = shell("loglik", data, "--fit", saved, "--knots=0.5")
     assert refused.returncode and "knots" in refused.stderr
+
+
+def test_a_slope_may_be_called_value_if_another_column_is_modelled(sensors, tmp_path):
+    dense, _ = sensors
+    dense.data.rename(columns={"value": "no2", "cheap": "value"}).to_csv(tmp_path / "data.csv", index=False)
+    point = ",".join(f"{name}={value}" for name, value in dense.parameters.items())
+    flags = ["--value=no2", "--slopes=height,value", "--knots=0.4", f"--with={point}"]
+    assert printed("loglik", tmp_path / "data.csv", *flags)["loglik"] == pytest.approx(dense.loglik(), rel=1e-8)

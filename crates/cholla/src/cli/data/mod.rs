@@ -193,7 +193,6 @@ impl Data {
         Terms { covariates, ..Terms::default() }.add_to(&mut columns, &file)?;
         let first_term = columns.len();
         let slopes = file.names(&options.slopes);
-        api::with_slopes(*model, &slopes, options.knots)?;
         terms.with_slopes(&slopes, &file).add_to(&mut columns, &file)?;
         if model.has(covariance::Extension::Bivariate) && options.values(&file).len() < 2 {
             return Err(invalid("the model is of two pollutants; name their columns with --value A,B"));
@@ -258,6 +257,8 @@ impl Data {
             centre: options.centre,
             checks_labels: false,
         };
+        // By the names that are sent, since the file's own `value` may be any column.
+        api::with_slopes(*model, &marks.slopes, options.knots)?;
         let marked =
             MarkedSites::read(&dataset, &marks, has_time).map_err(|error| rows.locate(error, &columns))?;
         let mut marks = marked.resolved_marks(&model.metric()).map_err(invalid)?;
