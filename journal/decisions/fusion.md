@@ -35,7 +35,8 @@ The study's simulation with the fresh seed 7 has 100,000 cheap sensors, 600 refe
 | | RMSE | Coverage | Core-seconds of the fit, and of the map |
 |---|---|---|---|
 | `--nugget-by kind --slopes cheap,raster --knots 100`, with the raster less 12 | 1.05 | 92.1% | 233, 58 |
-| GPBoost 1.8.0 with both coefficients varying, and the true ratio of the noises | 1.44 | 95.0% | 431, 11 |
+| the same on the seed 11, by `bench/fusion.py`, under a heavier load | 1.03 | 92.7% | 379, 52 |
+| GPBoost 1.8.0 on the seed 7, with both coefficients varying, and the true ratio of the noises | 1.44 | 95.0% | 431, 11 |
 
 About three fifths of the fit is its survey, which carries the knots' vectors through every block. Two exact evaluations followed.
 

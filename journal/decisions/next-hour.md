@@ -85,6 +85,7 @@ On four one-core nodes, a map of 120,000 sites took 9.9 s and then 4.0 s. With i
 `bench/next_hour.py cities:SITES --seed 16785` gave its solve up from 200,000 sites on, and then took 1.4 times a first map. The residual went 1,800, 310, 110, 110, 70, and stayed there.
 The inner solve stopped at 3% of its first residual. What it leaves is an error of the direction, which `Σ` magnifies by the number of sites within a range. More jitter changed nothing.
 So a step that leaves over 0.3 of the residual now makes later inner solves thirty times closer. That case then takes eight steps, and a solve that never slows keeps its bits.
+That alone left it stalled under a mean, whose directions came from the looser solve; they are now made again too. The benchmark at 200,000 sites then took 9.1 core-seconds against 45. It was not run again at 800,000.
 
 ## A silent sensor
 

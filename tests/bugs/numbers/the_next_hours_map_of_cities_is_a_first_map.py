@@ -19,6 +19,6 @@ grid = "x,y,value\n" + "".join(f"{x / 49},{y / 49},0\n" for x in range(50) for y
 with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, 3, ["--memory", "4GiB"]) as cluster:
     for sign in 1, -1:
         fit = cluster.new_fit(cluster.upload(rows.assign(value=sign * rows["value"]).to_csv(index=False)))
-        report = cluster.evaluate(fit, POINT, predict_at=cluster.upload(grid), map_only=True)["report"]
+        report = cluster.evaluate(fit, POINT, predict_at=cluster.upload(grid), map_only=True, mean={})["report"]
 is_reused = report.get("reused_variances", False)
 verdict(not is_reused, f"whether the second map reused its variances: {is_reused}")

@@ -169,8 +169,6 @@ impl<'a> System<'a> {
             return Err(Unsolved::Inaccurate);
         }
         let mut preconditioner = Preconditioner::new(sites, &self.setup.covariance, &self.noise);
-        // Taking these off a direction in turn makes it orthogonal to the basis.
-        let mut duals = in_parallel(basis.iter(), |term| preconditioner.apply(term));
         let constrained = |mut direction: Vec<f64>, duals: &[Vec<f64>]| {
             for (term, dual) in basis.iter().zip(duals).chain(basis.iter().zip(duals)) {
                 let along = dot(term, &direction) / dot(term, dual);
@@ -178,17 +176,23 @@ impl<'a> System<'a> {
             }
             direction
         };
-        (0..duals.len())
-            .for_each(|nth| duals[nth] = constrained(std::mem::take(&mut duals[nth]), &duals[..nth]));
-        let direction = |by: &Preconditioner, residual: &[f64]| {
-            constrained(by.apply(&residual[..self.noise.len()]), &duals)
+        // Taking these off a direction in turn makes it orthogonal to the basis.
+        let duals_by = |by: &Preconditioner| {
+            let mut duals = in_parallel(basis.iter(), |term| by.apply(term));
+            (0..duals.len())
+                .for_each(|nth| duals[nth] = constrained(std::mem::take(&mut duals[nth]), &duals[..nth]));
+            duals
+        };
+        let mut duals = duals_by(&preconditioner);
+        let direction = |by: &Preconditioner, duals: &[Vec<f64>], residual: &[f64]| {
+            constrained(by.apply(&residual[..self.noise.len()]), duals)
         };
 
         let mut descent = Descent::from(vec![0.0; self.noise.len()], self.vectors[0].clone());
         // At the targets the residual is `-c'x`.
         descent.residual.resize(self.order.len(), 0.0);
         self.take_off_mean(&mut descent.residual);
-        let mut next = Some(direction(&preconditioner, &descent.residual));
+        let mut next = Some(direction(&preconditioner, &duals, &descent.residual));
         // The first direction is near the solution, whose entries are at least about 1 if the model fits.
         let length = next.iter().map(|x| dot(x, x)).fold(count, f64::max).sqrt();
         if is_hopeless(length) {
@@ -204,12 +208,13 @@ impl<'a> System<'a> {
                 if steps > MOST_STEPS {
                     return Err(Unsolved::Inaccurate);
                 }
-                let direction = next.take().unwrap_or_else(|| direction(&preconditioner, &descent.residual));
+                let direction =
+                    next.take().unwrap_or_else(|| direction(&preconditioner, &duals, &descent.residual));
                 descent.step(direction, |x| Some(self.times(&rough, x)?.0)).ok_or(Unsolved::Damaged)?;
                 self.take_off_mean(&mut descent.residual);
                 let before = std::mem::replace(&mut left, self.against_noise(&descent.residual));
-                if left > SLOW * before {
-                    preconditioner.tighten();
+                if left > SLOW * before && preconditioner.tighten() {
+                    duals = duals_by(&preconditioner);
                 }
             }
             if !descent.x.iter().all(|entry| entry.is_finite()) {

@@ -26,6 +26,8 @@ const LARGE_JITTER: f64 = 1e-3;
 /// A solve with `Q` stops at this share of its first residual, or after so many steps. The share may be [lowered](Preconditioner::tighten).
 const REDUCTION: f64 = 0.03;
 const MOST_STEPS: usize = 12;
+/// Below this the share is not lowered again.
+const CLOSEST: f64 = 1e-6;
 /// A thread regresses so many sites at a time.
 const RUN: usize = 64 * PANEL;
 
@@ -87,9 +89,11 @@ impl Preconditioner {
     }
 
     /// What a solve with `Q` leaves is an error of the result, which `Sigma` magnifies by the sites in a range. In a dense town
-    /// that can stall the iterations. This makes later solves closer.
-    pub fn tighten(&mut self) {
-        self.reduction = (self.reduction * REDUCTION).max(REDUCTION.powi(4));
+    /// that can stall the iterations. This makes later solves closer, and says whether it could.
+    pub fn tighten(&mut self) -> bool {
+        let can = self.reduction > CLOSEST;
+        self.reduction *= if can { REDUCTION } else { 1.0 };
+        can
     }
 
     /// About `inv(Sigma)` times a vector.
