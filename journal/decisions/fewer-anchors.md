@@ -1,44 +1,56 @@
-# Fewer anchors, and fewer probes at them
+# Fewer anchors
 
-> A fit returns to its former anchor; the probes are not doubled for the sake of caution. Built, and taken out again.
+> A fit returns to its former anchor, and takes a new one only if its steps are short enough to gain by it; more caution after a long step on few sites.
 
-**Taken out again.** 780068fa and c37e18d8 built these. Against 2bd36ceb, fresh paths on one node [gained nothing, and four layouts needed 1.5 to 2 times the memory](../runs/paths-against-2bd36ceb.md).
-On [separate machines](../runs/forty-two-machines.md) `strong` waited 45% less, but anchors of `cities` took 1.7 times the work, and `medium` needed a second attempt.
-The three changes were tuned together on four cases, and with a tolerance of 9e-9 that did not stay. Which of them does the harm was not isolated, so the commit "Keep the former choice of anchors, weights and probes" removed all three.
-The rest of this page describes them as they were built.
+**Problem.** Among the first 50 points of a path, four to eleven were anchors. On 41 machines an anchor takes twice the time, and twice the bytes. Most followed a turn of the simplex: one corner became an anchor,
+and the next was far from it but near the anchor before.
 
-**Problem.** Early on a path a third of the points were anchors, at about twice the time, and three times the bytes on a gang. Most followed a turn of the simplex: one corner became an anchor, and the next was far from it but near the anchor before.
-And near a log-likelihood of zero many points took 254 probes, for a third of the tolerance.
+The method and the terms are those of [lasting weights](lasting-weights.md). The paths are those of `bench/analysts.py` on a Whittle likelihood for 800,000 sites. They have 80 to 150 points, and after about 50 the steps are under 3%.
 
-The figures are from the first 22 points of `bench/analysts.py`, on the data of [lasting weights](lasting-weights.md), one run each. The machine's load changed too much for times to compare.
+## What was changed
 
-| Anchors, new bases, mean probes, kflop a site | `strong` | `cities` | the sphere | `medium` |
-|---|---|---|---|---|
-| b7944148 | 7, 18, 117, 1,217 | 9, 2, 52, 329 | 5, 19, 42, 339 | 2, 20, 45, 409 |
-| lasting weights and [a wider tolerance](wide-tolerance.md) | 7, 10, 110, 949 | 9, 6, 44, 283 | 2, 5, 34, 319 | 1, 6, 42, 397 |
-| and the former anchor | 6, 12, 114, 942 | 6, 5, 41, 301 | the same | not run |
-| and no doubling for caution | 5, 10, 97, 935 | not run | not run | not run |
+**The former anchor** (first in 780068fa). The advice has the anchor before the present one. A point takes it if the present one will not serve, or if it is far nearer. It is forgotten within eight points.
 
-**The wider tolerance has since been removed,** so these figures, and those below, overstate what remains. A new basis was counted if it took a twentieth of the point, so that count is rough. The sphere took one second pass for three, and the others as many as before.
+**The regret is beyond that of the point's own step.** While the simplex is large, a new anchor would be as far from the next point as the old one is. Once it is small, a distance of 0.6 costs a fifth more flops for the rest of the path.
+A search by blocks now counts half, since later points have its benefit. A point is an anchor at once beyond a distance of 1.6, where that was 1.4.
 
-**The former anchor.** The advice has the anchor before the present one. A point takes it if the present one will not serve, or if it is far nearer. It is forgotten within eight points, so that a late answer's record is no larger than it was.
-
-**No doubling for caution.** From 62 probes on, each step doubles them, and costs about as much as a miss does one time in two. So the tuning steps down once, if the forecast passes with its least caution. The budget stays as it was chosen.
+**More caution after a long step,** most of all on few sites. Nearly all second passes came at a distance of over 1 from the anchor, where kept predictors left two to four times their budget.
+On eight drawn paths of 21,000 sites, a caution of `1.1 + 2.6 s` for `1.1 + 1.5 s` took 9 second passes for 16, and 2% more modelled time. A second pass adds half to the memory. What was built lies between the two, and fades with the sites.
 
 ## What it came to
 
-`bench/paths.py --sites 24000 --points 12 --start 0.08 --seed 8201 --against` b7944148, once, without the last row of the table. These are early stretches, and no more than two layouts have lasting weights.
+Each cell has the former policy, and then this one. All rows are from before the last term of the caution, and those marked with a star also from before only an anchor changed the kind of weights.
 
-| | uniform | cities | roads | swaths | raster | stations | sphere |
-|---|---|---|---|---|---|---|---|
-| times cheaper | 1.13 | 1.05 | **0.93** | 1.08 | 1.09 | 1.00 | 1.04 |
+| The first 45 or 50 points | Anchors | Bases with new weights | Second passes | Mean probes | kflop |
+|---|---|---|---|---|---|
+| `cities`, three paths* | 24, 16 | 1, 2 | 0, 1 | 32, 32 | 360, 305 |
+| `strong`, one path* | 11, 8 | 24, 18 | 1, 0 | 74, 43 | 1,277, 803 |
+| `medium`, two paths | 6, 7 | 69, 19 | 1, 1 | 32, 33 | 439, 505 |
+| the sphere, two paths | 10, 7 | 32, 11 | 3, 1 | 31, 32 | 317, 346 |
+| twelve drawn layouts of 21,000 sites, 30 points each | 111, 77 | 51, 27 | 22, 20 | 48, 45 | 436, 439 |
 
-The roads took one second pass with either program. The new one took it at a point with 62 probes and not 30, and so also peaked at 586 MB for 417. A later build, with other last bits, took it where the old one did, and was 1.06 times cheaper. The slab was stopped for lack of time.
+So `medium` gains next to nothing on one node at this size. It trades bases for flops, and a gang pays three times as much for a basis.
+On all 800,000 sites of `strong`, short steps took 870 kflop for 1,070.
+
+## Why the first attempt was blamed
+
+The [run that condemned it](../runs/paths-against-2bd36ceb.md) showed twice the memory on four layouts. That is what one second pass takes.
+
+- One was a first point of a smooth field, which none of the three changes touches.
+- The swaths have one anchor and no kriging weights, and halving the probes changed none of their choices. Replayed without the three, they came to 1.00 and 0.99 of the tolerance. Other last bits can tip that.
+- The roads did show it again: 2,900 MB with all three, and 1,660 with none, or with the former anchor and the halving. The limit for fainter fields gave them kriging weights at a smoothness of 0.76, and the next point missed. It no longer does.
+- The raster was not replayed to its end.
+
+So one part did harm, and the rest may be chance. A stretch of a few points says little about how often a policy meets a second pass.
 
 ## What lost, and what was not built
 
 | | |
 |---|---|
-| Half the regret for distance, with fewer probes at anchors | No fewer anchors on `strong` or `cities`, since theirs follow steps beyond any regret. The sphere took one more second pass in twelve points. |
+| Keeping predictors up to a distance of 2.4 | Towards a stronger signal, four blocks in five searched, with a second pass or a second attempt. The longer lists then made later points dearer. |
+| Loosening the budget without damping | The bound swung between 0.5 and 1 of the tolerance, and the flops were no fewer. It was not tried by itself. |
+| Halving the probes where caution alone doubles them (c37e18d8) | Not built again. With weights for fainter fields, `strong` seldom takes more than 62. |
+| An anchor with a looser budget | Anchors with a fourfold difference in budget left the same flops at later points, within 1%. |
 | Growing an anchor from the last one's predictors | Not built. Kept predictors already search on, and a point where three blocks in five did so cost as much as an anchor. Where the mixing changes, the old lists name other variables. |
-| Adding 32 probes on a miss, pooled with the first | Not built. By our estimate it saves 1 to 3 µs a site of 60. It needs the same rough operator in both passes, and a third kind of pass in every graph for the misses that lie in few directions. |
+| Adding 32 probes on a miss, pooled with the first | Not built. On 499 machines about one point in 70 took a second pass, so it could save under 1%. It needs the same rough operator in both passes, and a third kind of pass in every graph. |
+| A looser first point | Not built. At 800,000 sites its probes take 0.03 to 0.04 of the tolerance, and twice the budget would save about a tenth of that one point. It was not tried on uneven layouts of that size. |

@@ -98,6 +98,41 @@ fn blocks_add_to_their_predictors_after_a_long_move_and_hand_those_on() {
     assert_eq!(fit.go_to(far.with("range", 0.101)).predictors_from, Some(1));
 }
 
+/// Counts the tiles of a second pass that have numbers.
+#[derive(Clone, Default)]
+struct SecondPass(Rc<Cell<usize>>);
+
+impl Spy for SecondPass {
+    fn after(&self, _: Node, tile: Tile, outcome: &mut Outcome<Kernels>) {
+        let has_numbers = tile.is_second() && matches!(outcome, Outcome::Finished(_, Some(_)));
+        self.0.set(self.0.get() + usize::from(has_numbers));
+    }
+}
+
+/// Without its second weights for the mean, the old basis would leave an error in few directions, which takes a second pass.
+#[test]
+fn a_rough_field_whose_weights_go_stale_takes_some_that_last_over_long_steps() {
+    let model = Model::matern(1.0, 0.3, 0.5, 0.02);
+    let mut fit = Fit::new(Request::at(model), "unused", |_| 0.0);
+    for nugget in [0.028, 0.04] {
+        fit.go_to(model.with("nugget", nugget));
+    }
+    let anchor = fit.alone(model).learning_from(2, fit.answers[2].experience.as_ref().unwrap());
+    assert!(anchor.wanted_predictors().is_none());
+    fit.answers.push(Trial::on(1).answer(&fit.problem, anchor));
+    for nugget in [0.035, 0.012] {
+        let (rotations, second) = (Rc::new(Cell::new(0)), SecondPass::default());
+        let made = rotations.clone();
+        let count = move |place, _: &mut [f64]| made.set(made.get() + usize::from(place == Place::Rotation));
+        let attempt = fit.next(model.with("nugget", nugget));
+        let verdict =
+            faults::with(count, || Trial::on(1).run(&fit.problem, attempt, second.clone()).unwrap().0);
+        assert!(matches!(verdict, Verdict::Answer(_)), "{nugget}");
+        assert_eq!((rotations.get(), second.0.get()), (0, 0), "{nugget}");
+    }
+    fit.assert_same_on_cold_nodes(model.with("nugget", 0.075));
+}
+
 #[test]
 fn a_layer_keeps_its_predictors_and_their_basis() {
     let model = Model::matern(1.0, 0.05, 0.5, 0.01);

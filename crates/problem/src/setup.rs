@@ -88,6 +88,8 @@ pub struct Setup {
     pub depot: Option<Arc<dyn Depot>>,
     /// This node's place in the gang, if it began with one. It says what to have at hand, and may change no bit.
     pub place: Option<usize>,
+    /// Whether any kriging weights in the basis are of the dearer kind that serves the models nearby too. Only on a surface.
+    pub weights_last: bool,
     /// In a second pass, the first one's vectors, whose images follow the probes. Otherwise zero.
     pub deflated: usize,
     seed: [u8; 32],
@@ -164,6 +166,7 @@ impl Setup {
             guess: None,
             aims: None,
             rank: None,
+            weights_last: false,
             predictors: Source::Chosen,
             depot: None,
             place: None,

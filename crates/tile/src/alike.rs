@@ -18,15 +18,17 @@ pub struct LastUnknowns {
     pub solved: Vec<[f64; PANEL]>,
     /// `b' inv(matrix) b`.
     pub squares: [f64; PANEL],
+    /// The derivative of the first lane of `solved`, as the matrix's diagonal grows. Empty if that was not asked for.
+    pub slopes: Vec<f64>,
 }
 
 impl LastUnknowns {
     /// The last `wanted` unknowns, for a symmetric matrix. The rows of `sides` are the right-hand sides, at most [`PANEL`]
-    /// of them.
+    /// of them. `growth` is the rate at which each diagonal entry grows, for the [slopes](Self::slopes), or else empty.
     ///
     /// It never fails. If the matrix is all but singular, the result is that of one with a slightly larger diagonal.
-    pub fn of(mut matrix: Dense, mut sides: Dense, wanted: usize) -> Self {
-        let mut squares = [0.0; PANEL];
+    pub fn of(mut matrix: Dense, mut sides: Dense, wanted: usize, growth: &[f64]) -> Self {
+        let (mut squares, mut slopes) = ([0.0; PANEL], Vec::new());
         let order = matrix.rows();
         let (mut factor, mut reciprocals) = (Vec::<&[Column]>::new(), Vec::with_capacity(order));
         let row = sides.panels_mut().next().expect("there is a side");
@@ -50,6 +52,14 @@ impl LastUnknowns {
                 for whitened in &row[..order] {
                     squares.iter_mut().zip(whitened).for_each(|(sum, entry)| *sum += entry * entry);
                 }
+                if !growth.is_empty() {
+                    slopes.extend(row[..order].iter().map(|whitened| whitened[0]));
+                    backward(&mut slopes, &factor, &reciprocals);
+                    slopes.iter_mut().zip(growth).for_each(|(entry, rate)| *entry *= -rate);
+                    forward(&mut slopes, &factor, &reciprocals);
+                    backward(&mut slopes, &factor, &reciprocals);
+                    slopes.drain(..order - wanted);
+                }
                 for column in (order - wanted..order).rev() {
                     let solved = row[column].map(|entry| entry * reciprocals[column]);
                     row[column] = solved;
@@ -60,7 +70,40 @@ impl LastUnknowns {
                 }
             },
         );
-        Self { solved: row[order - wanted..order].to_vec(), squares }
+        Self { solved: row[order - wanted..order].to_vec(), squares, slopes }
+    }
+}
+
+/// Multiplies one vector by the inverse of the factor.
+#[inline(always)]
+fn forward(vector: &mut [f64], factor: &[&[Column]], reciprocals: &[f64]) {
+    for (first, panel) in (0..).step_by(PANEL).zip(factor) {
+        let mut sums = [0.0; PANEL];
+        for column in 0..vector.len().min(first + PANEL) {
+            if let Some(lane) = column.checked_sub(first) {
+                vector[column] = (vector[column] + sums[lane]) * reciprocals[column];
+            }
+            sums = less_multiple(sums, &panel[column], vector[column]);
+        }
+    }
+}
+
+/// The same by the inverse of its transpose.
+#[inline(always)]
+fn backward(vector: &mut [f64], factor: &[&[Column]], reciprocals: &[f64]) {
+    // For each column, lane by lane, what the panels below it take off.
+    let mut sums = vec![[0.0; PANEL]; vector.len()];
+    for (nth, panel) in factor.iter().enumerate().rev() {
+        let (first, mut solved) = (nth * PANEL, [0.0_f64; PANEL]);
+        for column in (0..vector.len().min(first + PANEL)).rev() {
+            for lane in 0..PANEL {
+                sums[column][lane] = (-solved[lane]).mul_add(panel[column][lane], sums[column][lane]);
+            }
+            if let Some(lane) = column.checked_sub(first) {
+                vector[column] = (vector[column] + sums[column].iter().sum::<f64>()) * reciprocals[column];
+                solved[lane] = vector[column];
+            }
+        }
     }
 }
 
@@ -112,8 +155,12 @@ mod tests {
             let truth = |side: usize, site: usize| ((side + 1) as f64 * site as f64).cos();
             let side = |side, c| (0..order).map(|site| truth(side, site) * entry(site, c)).sum();
             let wanted = order.min(20);
-            let LastUnknowns { solved, .. } =
-                LastUnknowns::of(Dense::from_fn(order, order, entry), Dense::from_fn(5, order, side), wanted);
+            let LastUnknowns { solved, .. } = LastUnknowns::of(
+                Dense::from_fn(order, order, entry),
+                Dense::from_fn(5, order, side),
+                wanted,
+                &[],
+            );
             for (site, lanes) in (order - wanted..).zip(solved) {
                 assert!((0..5).all(|side| (lanes[side] - truth(side, site)).abs() < 1e-9), "{order}");
             }
@@ -121,9 +168,31 @@ mod tests {
     }
 
     #[test]
+    fn the_slopes_are_those_of_the_solution() {
+        for order in [1, 3, 16, 21, 70] {
+            let growth = Vec::from_iter((0..order).map(|site| 1.0 + (site % 3) as f64));
+            let [below, at, above] = [-1e-6, 0.0, 1e-6].map(|step| {
+                let entry = |r: usize, c| {
+                    (-(r.abs_diff(c) as f64) / 5.0).exp() + f64::from(r == c) * step * growth[r]
+                };
+                let sides = Dense::from_fn(2, order, |side, site| ((side + 1) as f64 * site as f64).cos());
+                LastUnknowns::of(Dense::from_fn(order, order, entry), sides, order.min(20), &growth)
+            });
+            for (slope, below, above) in itertools::multizip((&at.slopes, below.solved, above.solved)) {
+                assert!((slope - (above[0] - below[0]) / 2e-6).abs() < 1e-6, "{order}");
+            }
+            assert_eq!(at.slopes.len(), order.min(20));
+        }
+    }
+
+    #[test]
     fn a_singular_matrix_gives_finite_numbers() {
-        let LastUnknowns { solved, .. } =
-            LastUnknowns::of(Dense::from_fn(50, 50, |_, _| 1.0), Dense::from_fn(1, 50, |_, _| 1.0), 50);
-        assert!(solved.as_flattened().iter().all(|entry| entry.is_finite()));
+        let LastUnknowns { solved, slopes, .. } = LastUnknowns::of(
+            Dense::from_fn(50, 50, |_, _| 1.0),
+            Dense::from_fn(1, 50, |_, _| 1.0),
+            50,
+            &[1.0; 50],
+        );
+        assert!(solved.as_flattened().iter().chain(&slopes).all(|entry| entry.is_finite()));
     }
 }

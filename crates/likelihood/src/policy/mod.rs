@@ -19,6 +19,7 @@ mod size;
 mod tuning;
 pub(crate) mod variances;
 mod verdict;
+mod weights;
 
 pub(crate) use self::anchor::Found;
 pub use self::anchor::Wanted;
