@@ -76,10 +76,14 @@ Handing one site in four up to the next level was no better.
 
 ## What is left
 
+[The measured costs](../../docs/performance.md#rows-of-many-days) are 5 to 13 times those of space alone, where the target was ten. A fit of 101,028 rows of CO2 took 364 core-seconds, against 665, and its map at 11,184 sites 90, against 167. Those pairs were not run side by side.
+
+- **CO2 takes 338 core-seconds, and the target was 150.** Its first bound was 1.15 tolerances, of which the rough operator had 0.44 and the residual 0.40. The second pass then took over a third of the time. A tighter first pass is the next thing to try.
 - **Ten million rows do not fit on 64 machines of 4 GiB.** We rehearsed with 640,000 rows of noise on 30 days, on four nodes of one thread. That passed at the first attempt, in 900 core-seconds, but a node with 160,000 rows peaked at 3.98 GB.
   The forecast now charges for that. The large run was not made, and no dataset in time of over two million rows has been tried, where the search for predictors is confined.
 - **Nothing is interpolated among four coordinates.** With a long range on the sphere the time is quadratic and every node reads all the rows, which admission does not foresee.
 - **A band round the globe has wide halos.** Of 163,840 rows on 16 nodes, the fullest held 41,000 on a strip of 96 degrees, and 111,000 on one of 320, with a map. In space alone it held 70,000 of the latter.
   The test in `test_domains.py` was first written with the longer strip, and failed. We guess that cuts by planes give a region two distant arcs.
+- The information of a weakly determined `time_range` scatters by 2.4% among the probes, in either form, on seven sets of 8,500 rows. The answer's `scatter` said 0.5%, for a standard error. That broke a test's 5%, whose case now has a shorter range.
 - The rank that the budget expects was measured on one family of parameters and on CO2. Where it is too hopeful, the check fails and a second attempt follows.
 - Solids without times still look in eight directions.
