@@ -59,6 +59,10 @@ fn case(features: &str, sites: usize) -> (String, Request) {
     }
     if has("time") {
         model = model.with("time_range", 1.5).with("nugget", 0.5);
+        if has("sphere") {
+            // With a longer range nothing is dropped, and the probes leave the time range's information 2% off.
+            model = model.with("range", 3.0);
+        }
     }
     if has("effects") {
         model = model.with_effects().with("effect_variance", 0.2);
