@@ -3,7 +3,8 @@
     bench/days.py --binary target/release/cholla [--rows 200000] [--co2 co2_airs.csv.gz] days:0.53 moments:0.53 ...
 
 A case is the kind of times and the `time_range`. Its rows are drawn from the model, five to a square range on each
-day. Each case runs twice, the second time with its rows in reverse, and the two answers must agree.
+day. Each case runs twice, the second time mirrored, which gives it another order and factor. The two answers
+must agree.
 """
 
 import argparse
@@ -30,7 +31,7 @@ def run(*command: object) -> tuple[str, float]:
 
 
 def draw(options: argparse.Namespace, kind: str, model: list[str], path: Path) -> None:
-    """Writes the rows of one case, and beside them the same in reverse."""
+    """Writes the rows of one case, and beside them their mirror image."""
     rng, side = random.Random(options.seed), 3000 * (options.rows / options.days * 15 / 200_000) ** 0.5
     time = rng.randrange if kind == "days" else lambda days: rng.uniform(0, days)
     sites = [f"{rng.uniform(0, side)},{rng.uniform(0, side)},{time(options.days)}" for _ in range(options.rows)]
@@ -39,7 +40,7 @@ def draw(options: argparse.Namespace, kind: str, model: list[str], path: Path) -
     column = drawn[0].split(",").index("draw1")
     rows = [f"{site},{line.split(',')[column]}\n" for site, line in zip(sites, drawn[1:], strict=True)]
     path.write_text("x,y,time,value\n" + "".join(rows))
-    path.with_stem("reversed").write_text("x,y,time,value\n" + "".join(reversed(rows)))
+    path.with_stem("mirrored").write_text("x,y,time,value\n" + "".join("-" + row for row in rows))
 
 
 def measure(options: argparse.Namespace, case: str) -> str:
@@ -51,7 +52,7 @@ def measure(options: argparse.Namespace, case: str) -> str:
             paths, model = [options.co2], [*IN_SPACE, "--range", "325", "--noise-sd", "value_sd"]
             in_time += ["--time", "day"]
         else:
-            paths, model = [Path(folder, "rows.csv"), Path(folder, "reversed.csv")], [*IN_SPACE, "--range", "60"]
+            paths, model = [Path(folder, "rows.csv"), Path(folder, "mirrored.csv")], [*IN_SPACE, "--range", "60"]
             draw(options, kind, model + in_time, paths[0])
         how = ["--nodes", "1", "--memory", options.memory, "--json"]
         plan = json.loads(run(options.binary, "plan", paths[0], *model, *in_time, *how)[0])
