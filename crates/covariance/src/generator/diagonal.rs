@@ -26,7 +26,7 @@ pub struct StationNoise {
     pub table: Arc<Paged<[f64; 2]>>,
     /// What the noises are multiplied by.
     pub factor: f64,
-    /// What is then added to each: the variance of any effects that have [joined](crate::effects) it.
+    /// What is then added to each: the variance of any effects that have joined it.
     pub effect: f64,
 }
 
