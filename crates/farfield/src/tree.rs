@@ -254,6 +254,11 @@ impl Tree {
         self.all_sites().has_fourth()
     }
 
+    /// Whether its frames have no more than the first two axes.
+    pub(crate) fn is_level(&self) -> bool {
+        !self.has_fourth() && self[self.root()].frame.half_sides()[2] == 0.0
+    }
+
     pub(crate) fn is_spherical(&self) -> bool {
         self.parts[0].frame.is_spherical()
     }

@@ -131,6 +131,53 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
     }
 }
 
+/// The forecast of the witness counts on the small true error, and the check charges any asymmetry some hundred times.
+#[test]
+fn a_coupled_product_is_far_within_its_bound_and_nearly_symmetric_with_the_same_bits_on_any_gang() {
+    let mut rng = ChaCha8Rng::seed_from_u64(6);
+    let cases = [(1e-4, 32), (1e-6, 40), (1e-8, 8), (1e-7, 48)].into_iter().cycle();
+    for (layout, (tolerance, width)) in common::LAYOUTS.into_iter().zip(cases) {
+        let (sites, tree) = common::tree_of(&common::layout(layout, 12_000, &mut rng), 6);
+        assert_eq!(Operator::suits_couplings(&tree, tolerance), !["slab", "cube"].contains(&layout));
+        if !Operator::suits_couplings(&tree, tolerance) {
+            continue;
+        }
+        let range = if sites.degrees().is_some() { 1e3 } else { 0.1 };
+        let covariance = Covariance::new(&Model::matern(1.0, range, rng.random_range(0.2..2.0), 0.1));
+        let covariance = Arc::new(if width < 40 { covariance.centred().unwrap() } else { covariance });
+        // A single could not hold such vectors as they are.
+        let sizes = Vec::from_iter([1.0, 1e-60, 1e60].into_iter().cycle().take(width));
+        let operator = || {
+            Operator::new(tree.clone(), covariance.clone(), tolerance, width)
+                .unwrap()
+                .coupled()
+                .narrowed(&sizes)
+        };
+        let x = Vec::from_iter(
+            (0..sites.len() * width).map(|nth| rng.random_range(-1.7..1.7) * sizes[nth % width]),
+        );
+        let [(y, by_region), (on_gang, _)] =
+            [1, 5].map(|nodes| common::multiply(&tree, &operator(), &x, nodes));
+        assert!(y == on_gang, "{layout}");
+        let [x, y] = [x, y].map(|all| {
+            let vector =
+                |nth: usize| Vec::from_iter(all[nth..].iter().step_by(width).map(|it| it / sizes[nth]));
+            [0, 1, 2, width - 1].map(vector)
+        });
+        let in_tolerances = |squares: f64, count: usize| (squares / count as f64).sqrt() / tolerance;
+        let rows = (0..sites.len()).step_by(5 * PANEL).flat_map(|row| {
+            common::by_every_entry(&covariance, &sites, row, &x[3]).into_iter().zip(&y[3][row..])
+        });
+        let errors = Vec::from_iter(rows.map(|(exact, y)| exact - y));
+        let error = in_tolerances(dot(&errors, &errors), errors.len());
+        let bound = in_tolerances(by_region.iter().map(|it| it.squares).sum(), sites.len());
+        let skews = (0..3).map(|nth| (dot(&x[nth], &y[3]) - dot(&x[3], &y[nth])).powi(2));
+        let asymmetry = in_tolerances(skews.sum(), 6 * sites.len());
+        assert!(error < 3e-3 && error < bound && bound < 0.4, "{layout}: {error:e} under {bound}");
+        assert!(asymmetry < 1e-4, "{layout}: {asymmetry:e}");
+    }
+}
+
 /// A region round a pole spans all longitudes, and is small enough to be interpolated whole. Rounding its moments would move the
 /// product by three tolerances.
 #[test]

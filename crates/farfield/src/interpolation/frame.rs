@@ -15,6 +15,9 @@ const SLACK: f64 = 8.0 * f64::EPSILON;
 /// fraction of one that varies from place to place.
 const LOOSENING: f64 = 1.0 + 101.0 * f64::EPSILON;
 
+/// The logarithm of how much more the sizes of two frames' Chebyshev coefficients add up to than their differences' do.
+const CHEBYSHEV_MARGIN: f64 = 5.0;
+
 /// A box round some sites. Any side may have no length.
 ///
 /// On the sphere its axes are longitude and latitude, in degrees. It may then cross the date line or touch a pole.
@@ -70,6 +73,33 @@ impl Differences {
     /// The orders of one original frame that a polynomial of these orders in the variables reads.
     pub fn of_side(&self, side: usize, orders: Orders) -> Orders {
         self.axes(side).map(|variable| if self.shares[side][variable] == 0.0 { 1 } else { orders[variable] })
+    }
+
+    /// About the orders at which each original frame's own Chebyshev coefficients are as small as the variables' are at these.
+    /// Its side is only a share of a variable's, so the singularity is further from it. On a surface only.
+    pub fn in_chebyshev(&self, orders: Orders) -> [Orders; 2] {
+        let [a, b] = &self.frames;
+        let mut sides = [0, 1].map(|side| self.of_side(side, orders));
+        for (axis, [own, other]) in
+            [[a, b], [b, a]].into_iter().enumerate().take(2 - usize::from(self.is_spherical()))
+        {
+            let ([along, across], order) = (own.singularity(other, axis), orders[axis] as f64);
+            // The logarithm of the Bernstein ellipse of a side with this share, at the near end of the variable's.
+            let rate = |share: f64| {
+                let to = |end: f64| {
+                    (((along - 1.0).max(-share) / share + end).powi(2) + (across / share).powi(2)).sqrt()
+                };
+                let major = (to(0.0) + to(2.0)) / 2.0;
+                libm::logf((major + (major * major - 1.0).sqrt()) as f32)
+            };
+            let whole = rate(1.0);
+            for (orders, shares) in sides.iter_mut().zip(self.shares).filter(|it| it.0[axis] > 1) {
+                let fewer =
+                    (order * f64::from(whole) + CHEBYSHEV_MARGIN) / f64::from(rate(shares[axis].abs())) - 0.5;
+                orders[axis] = (fewer.min(order + 1.0).min(MAX_ORDER as f64) as usize).max(1);
+            }
+        }
+        sides
     }
 
     /// The variables at a point of each original frame, without rounding.

@@ -7,9 +7,9 @@ use crate::MAX_ORDER;
 /// A family of polynomials on `[-1, 1]`, none of which is above 1 in size there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Basis {
-    /// These give the weights at nodes of any order, but a table cannot read them.
+    /// These give the weights at nodes of any order. A table reads them only as a [coupling](super::coupling).
     Chebyshev,
-    /// A table reads these. To get weights at nodes from them magnifies their rounding by up to 2.42 for each degree. That is
+    /// A table's convolution reads these. To get weights at nodes from them magnifies their rounding by up to 2.42 for each degree. That is
     /// harmless where the covariance's coefficients fall faster, until the weights themselves are swamped.
     Powers,
 }
@@ -31,16 +31,29 @@ impl Basis {
     /// Writes the first polynomials at some places, a row for each.
     #[inline(always)]
     pub fn evaluate<const N: usize>(self, places: &[f64; N], rows: &mut [[f64; N]]) {
+        let (count, mut rows) = (rows.len(), rows.iter_mut());
+        self.visit(
+            places,
+            count,
+            #[inline(always)]
+            |terms| *rows.next().expect("they were counted") = *terms,
+        );
+    }
+
+    /// Shows so many of them to `visit`, in order.
+    #[inline(always)]
+    pub fn visit<const N: usize>(self, places: &[f64; N], count: usize, mut visit: impl FnMut(&[f64; N])) {
         let (mut before, mut last) = (*places, [1.0; N]);
-        for row in rows {
-            *row = last;
+        for _ in 0..count {
+            let row = last;
+            visit(&row);
             for lane in 0..N {
                 last[lane] = match self {
                     Self::Chebyshev => 2.0 * places[lane] * last[lane] - before[lane],
                     Self::Powers => places[lane] * last[lane],
                 };
             }
-            before = *row;
+            before = row;
             // Or the compiler would make vectors across the rows, which it would have to gather.
             std::hint::black_box(());
         }

@@ -229,9 +229,14 @@ impl<'a> Known<'a> {
                 }
             }
         } else {
-            missing
-                .iter_mut()
-                .for_each(|moments| moments.add_sites(frame, tree.sites_of(id), self.sites(id)));
+            if let Some(moments) = &mut missing {
+                match narrowing.tail(moments.degrees, cluster) {
+                    Some(tail) => {
+                        tail.add_sites(moments, (frame, self.space), tree.sites_of(id), self.sites(id))
+                    }
+                    None => moments.add_sites(frame, tree.sites_of(id), self.sites(id)),
+                }
+            }
             wanted.within(tree, id).for_each(|half| self.climb(half, None, wanted));
         }
         if let Some(mut moments) = missing {
@@ -256,6 +261,7 @@ pub(super) fn gather(operator: &Operator, (region, runs): (usize, &Runs), from: 
 pub(super) struct Polynomials<'a> {
     pub tree: &'a Tree,
     pub space: Space,
+    pub narrowing: &'a Narrowing,
     pub wanted: &'a Wanted,
     pub by_cluster: FxHashMap<Id, Expansion>,
 }
@@ -281,11 +287,11 @@ impl Polynomials<'_> {
                 return halves.into_iter().for_each(|half| self.hand_down(half, Some((id, own)), y));
             }
             let rows = tree.within_region(id);
-            own.evaluate(
-                frame,
-                tree.sites_of(id),
-                &mut y[rows.start * self.space.width..rows.end * self.space.width],
-            );
+            let y = &mut y[rows.start * self.space.width..rows.end * self.space.width];
+            match self.narrowing.tail(own.degrees, &tree[id]) {
+                Some(tail) => tail.evaluate(own, (frame, self.space), tree.sites_of(id), y),
+                None => own.evaluate(frame, tree.sites_of(id), y),
+            }
         }
         self.wanted.within(tree, id).for_each(|half| self.hand_down(half, None, y));
     }

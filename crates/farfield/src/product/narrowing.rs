@@ -7,8 +7,6 @@
 //! An export then has whole numbers, and loses nothing. On `[-1, 1]` the power `k` is within `2^(1-k)` of a polynomial of lower degree. So
 //! the earlier moments predict each later one, and only the difference is sent.
 
-use std::sync::LazyLock;
-
 use geometry::Sites;
 use itertools::izip;
 use tile::Doubles;
@@ -18,6 +16,7 @@ use super::bits::{Packer, Unpacker};
 use super::expansion::{Space, View};
 use super::package::Runs;
 use super::staircase::Staircase;
+use super::tails::{Tail, Units};
 use crate::MAX_ORDER;
 use crate::tree::Cluster;
 
@@ -31,15 +30,23 @@ const HEAD_BITS: i32 = 3;
 /// Near a pole a small frame spans many longitudes, and the coefficients of their powers then grow with the degree. So its moments keep every
 /// bit if it reaches more degrees of longitude from its middle than this (`journal/bugs/grids-near-a-pole.md`).
 const WIDEST_HALF: f64 = 30.0;
+/// A coupling's single entries may be rounded by this many of the spare bits' units, as a share of its tolerance. The sums with them
+/// then round about as much as the steps do (`journal/decisions/couplings.md`).
+const SINGLE_UNITS: f64 = 8_192.0;
+/// A moment of degree zero may be summed in single if the step has this many bits. Each further two bits take one more degree.
+const SINGLE_BITS: i32 = 21;
+/// If the degrees in double must reach further than this, too few are left to gain by single.
+const LARGEST_HEAD: usize = 13;
 /// Adding this rounds a number to a whole one, which then stands in the last bits.
 const WHOLE: f64 = (3_u64 << 51) as f64;
 /// The vectors come in multiples of this.
 pub(super) const LANES: usize = 8;
 
-/// By total degree, how many times the step of a moment is doubled.
-static SAVED: LazyLock<[i32; 3 * MAX_ORDER]> = LazyLock::new(|| {
-    std::array::from_fn(|degree| (0.3 * degree as f64 + 3.0 * libm::log2(1.0 + degree as f64)) as i32)
-});
+/// How many times the step of a moment is doubled, by its total degree. A coupling's entries fall faster than the coefficients of powers.
+fn saved(degree: usize, is_coupled: bool) -> i32 {
+    let slope = if is_coupled { 0.7 } else { 0.3 };
+    (slope * degree as f64 + 3.0 * libm::log2(1.0 + degree as f64)).min(40.0) as i32
+}
 
 /// The steps of one operator. By default it has none, and keeps every bit.
 #[derive(Default)]
@@ -47,6 +54,13 @@ pub(super) struct Narrowing {
     /// For each vector, its step at a site. They are powers of two.
     steps: Vec<f64>,
     inverses: Vec<f64>,
+    /// What is [`saved`] at each degree.
+    saved: Vec<i32>,
+    pub units: Units,
+    /// The share of a coupling's tolerance that rounding to single may take.
+    pub in_singles: f64,
+    /// Beyond these degrees, moments and values are summed in single.
+    head: Option<Staircase>,
     /// About how many bits a vector takes at a site.
     bits: i32,
     /// Not if they have noise of their own. That may be of any size, and would magnify the rounding.
@@ -55,13 +69,23 @@ pub(super) struct Narrowing {
 
 impl Narrowing {
     /// For vectors on these `sites`, each with its root mean square.
-    pub fn new(tolerance: f64, sites: &Sites, sizes: impl Iterator<Item = f64>) -> Self {
+    pub fn new(
+        (tolerance, is_coupled): (f64, bool),
+        sites: &Sites,
+        sizes: impl Iterator<Item = f64>,
+    ) -> Self {
         let exponent = |number: f64| libm::ilogb(number).clamp(-450, 450);
-        let below = SPARE_BITS + (1 + sites.len() / MANY_SITES).ilog2() as i32 / 2 - exponent(tolerance);
+        let spare = SPARE_BITS + (1 + sites.len() / MANY_SITES).ilog2() as i32 / 2;
+        let below = spare - exponent(tolerance);
         let steps = Vec::from_iter(sizes.map(|size| libm::scalbn(1.0, exponent(size) - below)));
+        let order = ((below - SINGLE_BITS) / 2).max(1) as usize;
         Self {
+            units: Units::new(steps.iter().map(|&step| libm::scalbn(step, below)).collect()),
+            head: (is_coupled && order <= LARGEST_HEAD).then(|| Staircase::oval([order, order, 1])),
+            in_singles: libm::scalbn(SINGLE_UNITS, -spare),
             inverses: steps.iter().map(|step| 1.0 / step).collect(),
             steps,
+            saved: (0..3 * MAX_ORDER).map(|degree| saved(degree, is_coupled)).collect(),
             bits: below + HEAD_BITS,
             rounds_sites: !sites.has_own_noise(),
         }
@@ -76,7 +100,7 @@ impl Narrowing {
     pub fn guess_bits(&self, cluster: &Cluster, degrees: Option<Staircase>) -> usize {
         let degree = degrees.map_or(0, |it| it.orders().iter().sum::<usize>() / 3);
         let is_rounded = if degrees.is_some() { self.rounds_moments(cluster) } else { self.rounds_sites };
-        let bits = if is_rounded { self.bits - SAVED[degree] - degree as i32 / 2 } else { 64 };
+        let bits = if is_rounded { self.bits - self.saved[degree] - degree as i32 / 2 } else { 64 };
         degrees.map_or(cluster.sites.len(), Staircase::len) * bits.clamp(8, 64) as usize
     }
 
@@ -91,7 +115,7 @@ impl Narrowing {
     pub fn round_moments(&self, (degrees, cluster): (Staircase, &Cluster), numbers: &mut [f64]) {
         if self.rounds_moments(cluster) {
             let all = degrees.lines().flat_map(|([j, k], length)| j + k..j + k + length);
-            self.round(numbers, all.map(|degree| coarseness(degree, cluster)));
+            self.round(numbers, all.map(|degree| self.coarseness(degree, cluster)));
         }
     }
 
@@ -159,7 +183,9 @@ impl Narrowing {
             (degrees, &mut numbers),
             space,
             #[inline(always)]
-            |row, predicted, degree| self.write(&mut packer, [row, predicted], coarseness(degree, cluster)),
+            |row, predicted, degree| {
+                self.write(&mut packer, [row, predicted], self.coarseness(degree, cluster))
+            },
         );
         packer.finish()
     }
@@ -176,8 +202,21 @@ impl Narrowing {
             (degrees, numbers),
             space,
             #[inline(always)]
-            |row, predicted, degree| self.read(&mut unpacker, (row, predicted), coarseness(degree, cluster)),
+            |row, predicted, degree| {
+                self.read(&mut unpacker, (row, predicted), self.coarseness(degree, cluster))
+            },
         );
+    }
+
+    /// The step of a moment, over that at a site. The check sees the errors of a large cluster mostly at its edges.
+    #[inline(always)]
+    fn coarseness(&self, degree: usize, cluster: &Cluster) -> f64 {
+        (1_i64 << (self.saved[degree] + cluster.sites.len().ilog2().min(20) as i32 / 4)) as f64
+    }
+
+    /// What is single of an expansion with these degrees, between it and the sites of a cluster.
+    pub fn tail(&self, degrees: Staircase, cluster: &Cluster) -> Option<Tail<'_>> {
+        Some(Tail::new(degrees, (self.head.filter(|_| self.rounds_moments(cluster))?, &self.units)))
     }
 
     /// One row, whose steps are this `factor` times those at a site.
@@ -201,12 +240,6 @@ impl Narrowing {
             *number = (f64::from_bits(whole) - WHOLE) * (step * factor);
         }
     }
-}
-
-/// The step of a moment, over that at a site. The check sees the errors of a large cluster mostly at its edges.
-#[inline(always)]
-fn coarseness(degree: usize, cluster: &Cluster) -> f64 {
-    (1_i64 << (SAVED[degree] + cluster.sites.len().ilog2().min(20) as i32 / 4)) as f64
 }
 
 /// Visits each row of some moments in turn, with its prediction and its total degree. The visit may write the row. No product is

@@ -16,8 +16,9 @@ pub struct Contents {
     /// Whether it is for another node, which has no other way to the part's vectors. Its rows may then be packed.
     pub(super) is_export: bool,
     pub(super) sites: Runs,
-    pub(super) rows_of_sites: usize,
-    /// Each with its number of rows.
+    /// In all. Those of the sites come first.
+    pub(super) rows: usize,
+    /// Each with its first row.
     pub(super) moments: BTreeMap<Id, (Staircase, usize)>,
     /// The moments that several parts will have to make or to unpack.
     pub(super) shared: BTreeMap<Id, Readers>,
@@ -35,7 +36,7 @@ pub(super) struct Readers {
 impl Contents {
     /// How many rows that makes.
     pub fn rows(&self) -> usize {
-        self.rows_of_sites + self.moments.values().map(|(_, rows)| rows).sum::<usize>()
+        self.rows
     }
 }
 
@@ -94,7 +95,8 @@ pub struct Packing {
 impl Packing {
     /// Adds the moments of a cluster that comes after all that it has.
     pub(super) fn push(&mut self, (cluster, degrees): (Id, Staircase), numbers: Doubles, width: usize) {
-        self.contents.moments.insert(cluster, (degrees, numbers.len() / width));
+        self.contents.moments.insert(cluster, (degrees, self.contents.rows));
+        self.contents.rows += numbers.len() / width;
         self.numbers.push(numbers);
     }
 }
@@ -111,10 +113,8 @@ pub struct Package<'a> {
 impl<'a> Package<'a> {
     /// The moments of a cluster, if it has them to these degrees at least.
     pub(super) fn moments(self, cluster: Id, degrees: Staircase, width: usize) -> Option<View<'a>> {
-        let Contents { rows_of_sites, moments, .. } = self.contents;
-        let (own, _) = moments.get(&cluster).filter(|(own, _)| own.holds(degrees))?;
-        let before: usize = moments.range(..cluster).map(|(_, (_, rows))| rows).sum();
-        Some((*own, &self.numbers[(rows_of_sites + before) * width..]))
+        let &(own, first) = self.contents.moments.get(&cluster).filter(|(own, _)| own.holds(degrees))?;
+        Some((own, &self.numbers[first * width..]))
     }
 }
 

@@ -11,15 +11,21 @@ use crate::{Frame, MAX_ORDER, Orders, Tree, lebesgue};
 
 /// A frame is not taken at its nodes unless the gap is this many times its longest half side.
 const NEAREST: f64 = 1.3;
+/// The same for few vectors without tables, whose moments cost little beside the entries.
+const NEAREST_FOR_FEW: f64 = 1.0;
 /// Nor if that takes more than this many nodes for each site.
 const MOST_NODES: f64 = 0.9;
 /// Two frames have no table unless they have this [separation](Frame::separation).
 const LEAST_SEPARATION: f64 = UNIONS_APART / 2.0;
+/// The same for a coupling, whose high degrees cost less. Two boxes of two squares each may then be one square apart.
+const LEAST_IN_COUPLINGS: f64 = 0.44;
 /// Nor, with many vectors, if a cluster of fewer sites than the first of these would need more moments than the second for each.
 /// They would outweigh the vectors, and save little.
 const BULKY: (usize, f64) = (128, 1.5);
 /// From this many sites on, a cluster keeps further from others, up to twice as far. All clusters within it need its orders.
 const LARGE: f64 = 300.0;
+/// The same where a pair takes long to make: as a coupling, or between nodes for few vectors.
+const LARGE_WITHOUT_POWERS: f64 = 600.0;
 /// The same for few vectors, whose moments cost little beside the tables.
 const LARGE_FOR_FEW: f64 = 1_000.0;
 /// Interpolated frames with this separation gain nothing by being cut.
@@ -175,7 +181,7 @@ impl Planner<'_> {
     /// Nothing if the frames are too near, or if no arithmetic is fine enough for the tolerance.
     fn tabulated(&self, clusters: [Id; 2]) -> Option<Pair> {
         let (operator, [a, b]) = (self.operator, self.frames(clusters));
-        if operator.basis != Basis::Powers || !self.are_apart(clusters) {
+        if !operator.has_tables() || !self.are_apart(clusters) {
             return None;
         }
         let (differences, gap, tolerance) =
@@ -185,12 +191,15 @@ impl Planner<'_> {
             .bound
             .for_table(frames, [INTERPOLATION_SHARE, OVERSTATED].map(|share| share * tolerance))?;
         let [nodes, terms] = [nodes, terms].map(|orders| differences.of_variables(orders));
-        let [own, its] = [0, 1].map(|side| differences.of_side(side, terms));
-        let first = Staircase::oval(own);
-        let sides = [
-            (clusters[0], Some(first)),
-            (clusters[1], Some(if its == own { first } else { Staircase::oval(its) })),
-        ];
+        let degrees = match operator.is_coupled {
+            true => differences.in_chebyshev(terms).map(Staircase::oval_of_fours),
+            false => {
+                let [own, its] = [0, 1].map(|side| differences.of_side(side, terms));
+                let first = Staircase::oval(own);
+                [first, if its == own { first } else { Staircase::oval(its) }]
+            }
+        };
+        let sides = [0, 1].map(|side| (clusters[side], Some(degrees[side])));
         let is_bulky = |side @ &(id, _): &Side| {
             self.size(id) < BULKY.0 && points(self.tree, *side) as f64 > BULKY.1 * self.size(id) as f64
         };
@@ -247,13 +256,18 @@ impl Planner<'_> {
     /// are alike are better cut until they can have tables.
     fn may_have_nodes(&self, clusters @ [own, other]: [Id; 2]) -> bool {
         let (frames, size) = (self.frames(clusters), self.size(own));
-        let is_suited = self.operator.basis == Basis::Chebyshev
+        let is_suited = !self.operator.has_tables()
             || 2.0 * longest(frames[0]) < longest(frames[1])
             || size > 3 * self.size(other)
             || self.are_apart(clusters);
         is_suited && !self.tree.has_fourth() && {
             let gap = self.gap(clusters);
-            gap > NEAREST * self.caution(own) * longest(frames[0])
+            let nearest = if self.operator.has_tables() || self.operator.width > FEW {
+                NEAREST
+            } else {
+                NEAREST_FOR_FEW
+            };
+            gap > nearest * self.caution(own) * longest(frames[0])
                 && self.operator.bound.guess_rank(frames, gap, self.entry_tolerance(clusters)) < size
         }
     }
@@ -306,15 +320,17 @@ impl Planner<'_> {
     /// Whether they are far enough apart for a table.
     fn are_apart(&self, clusters: [Id; 2]) -> bool {
         let [a, b] = self.frames(clusters);
-        a.separation(b) >= LEAST_SEPARATION * self.caution(clusters[0]).max(self.caution(clusters[1]))
+        let least = if self.operator.is_coupled { LEAST_IN_COUPLINGS } else { LEAST_SEPARATION };
+        a.separation(b) >= least * self.caution(clusters[0]).max(self.caution(clusters[1]))
     }
 
     /// How many times as far from others a cluster keeps as a [small](LARGE) one does.
     fn caution(&self, cluster: Id) -> f64 {
-        let large = if self.operator.width > FEW || self.operator.basis == Basis::Chebyshev {
-            LARGE
-        } else {
-            LARGE_FOR_FEW
+        let large = match self.operator {
+            Operator { is_coupled: true, .. } => LARGE_WITHOUT_POWERS,
+            Operator { width: ..=FEW, basis: Basis::Powers, .. } => LARGE_FOR_FEW,
+            Operator { width: ..=FEW, .. } => LARGE_WITHOUT_POWERS,
+            _ => LARGE,
         };
         (self.size(cluster) as f64 / large).sqrt().clamp(1.0, 2.0)
     }

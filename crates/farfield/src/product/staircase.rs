@@ -33,6 +33,8 @@ pub(super) fn in_oval([x, y, z]: Orders, [j, k]: [usize; 2]) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Staircase {
     oval: [u8; 3],
+    /// Whether the oval is rounded up to whole [fours](Self::fours). An operator has ovals of only one kind.
+    in_fours: bool,
     boxed: [u8; 3],
     len: u16,
 }
@@ -40,16 +42,33 @@ pub(super) struct Staircase {
 impl Staircase {
     /// What a table with these orders reads.
     pub fn oval(orders: Orders) -> Self {
-        Self::new(orders.map(|order| order as u8), [0; 3])
+        Self::new((orders.map(|order| order as u8), false), [0; 3])
+    }
+
+    /// What a [coupling](super::coupling) with these orders reads.
+    pub fn oval_of_fours(orders: Orders) -> Self {
+        Self::new((orders.map(|order| order as u8), true), [0; 3])
+    }
+
+    /// A *four* has two neighbouring degrees along each of two axes. This counts the oval's in each pair of lines.
+    #[inline(always)]
+    pub fn fours(self) -> impl Iterator<Item = usize> {
+        let oval = self.oval.map(usize::from);
+        (0..oval[1]).step_by(2).map(move |line| in_oval(oval, [line, 0]).div_ceil(2))
     }
 
     /// All degrees below these orders.
     pub fn boxed(orders: Orders) -> Self {
-        Self { oval: [0; 3], boxed: orders.map(|order| order as u8), len: crate::rank(orders) as u16 }
+        Self {
+            oval: [0; 3],
+            in_fours: false,
+            boxed: orders.map(|order| order as u8),
+            len: crate::rank(orders) as u16,
+        }
     }
 
-    fn new(oval: [u8; 3], boxed: [u8; 3]) -> Self {
-        let mut new = Self { oval, boxed, len: 0 };
+    fn new((oval, in_fours): ([u8; 3], bool), boxed: [u8; 3]) -> Self {
+        let mut new = Self { oval, in_fours, boxed, len: 0 };
         new.len = new.lines().map(|(_, length)| length as u16).sum();
         new
     }
@@ -60,7 +79,10 @@ impl Staircase {
         match (self.holds(other), other.holds(self)) {
             (true, _) => self,
             (_, true) => other,
-            _ => Self::new(larger(self.oval, other.oval), larger(self.boxed, other.boxed)),
+            _ => Self::new(
+                (larger(self.oval, other.oval), self.in_fours || other.in_fours),
+                larger(self.boxed, other.boxed),
+            ),
         }
     }
 
@@ -76,14 +98,20 @@ impl Staircase {
 
     /// Those of the box round it.
     pub fn orders(self) -> Orders {
-        from_fn(|axis| self.oval[axis].max(self.boxed[axis]).into())
+        let odd = |axis: usize| self.oval[axis] & u8::from(self.in_fours && axis < 2);
+        from_fn(|axis| (self.oval[axis] + odd(axis)).max(self.boxed[axis]).into())
     }
 
     /// That of the line with these degrees along the second axis and the third.
     #[inline(always)]
     pub fn length(self, [j, k]: [usize; 2]) -> usize {
         let [oval, boxed] = [self.oval, self.boxed].map(|orders| orders.map(usize::from));
-        in_oval(oval, [j, k]).max(if j < boxed[1] && k < boxed[2] { boxed[0] } else { 0 })
+        let odd = usize::from(self.in_fours);
+        ((in_oval(oval, [j & !odd, k]) + odd) & !odd).max(if j < boxed[1] && k < boxed[2] {
+            boxed[0]
+        } else {
+            0
+        })
     }
 
     /// Each line within its [orders](Self::orders), and its length. Some may be empty.
@@ -106,26 +134,44 @@ impl Staircase {
         starts
     }
 
-    /// The places of its degrees, line by line along any axis, and where each of those lines ends.
-    pub fn lines_along(self, axis: usize, starts: &[u32]) -> [Vec<u32>; 2] {
-        let [_, lines, planes] = self.orders();
+    /// The places of its degrees in each of some staircases that hold it, line by line along any axis. Then where each of those lines ends.
+    pub fn lines_along<const N: usize>(
+        self,
+        axis: usize,
+        starts: &[u32],
+        within: [(Self, &[u32]); N],
+    ) -> ([Vec<u32>; N], Vec<u32>) {
+        let ([_, lines, planes], mut ends) = (self.orders(), Vec::with_capacity(self.len()));
+        let (within, mut places) = (
+            within.map(|(it, starts)| (it.orders()[1], starts)),
+            [(); N].map(|()| Vec::with_capacity(self.len())),
+        );
+        let length = |[j, k]: [usize; 2]| starts[k * lines + j + 1] - starts[k * lines + j];
         if axis == 0 {
-            return [(0..self.len.into()).collect(), starts[1..].to_vec()];
+            for (k, j) in itertools::iproduct!(0..planes, 0..lines) {
+                for (places, (lines, starts)) in places.iter_mut().zip(within) {
+                    let first = starts[k * lines + j];
+                    places.extend(first..first + length([j, k]));
+                }
+            }
+            return (places, starts[1..].to_vec());
         }
-        let [(count, step), (sheets, apart)] =
-            if axis == 1 { [(lines, 1), (planes, lines)] } else { [(planes, lines), (lines, 1)] };
-        let (mut places, mut ends) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
-        for first in (0..sheets).map(|sheet| sheet * apart) {
-            let mut crossed = count;
-            for i in 0..starts[first + 1] - starts[first] {
-                while starts[first + (crossed - 1) * step] + i >= starts[first + (crossed - 1) * step + 1] {
+        for sheet in 0..if axis == 1 { planes } else { lines } {
+            let (line, mut crossed) = (
+                |nth: usize| if axis == 1 { [nth, sheet] } else { [sheet, nth] },
+                if axis == 1 { lines } else { planes },
+            );
+            for i in 0..length(line(0)) {
+                while i >= length(line(crossed - 1)) {
                     crossed -= 1;
                 }
-                places.extend((0..crossed).map(|nth| starts[first + nth * step] + i));
-                ends.push(places.len() as u32);
+                for (places, (lines, starts)) in places.iter_mut().zip(within) {
+                    places.extend((0..crossed).map(line).map(|[j, k]| starts[k * lines + j] + i));
+                }
+                ends.push(places[0].len() as u32);
             }
         }
-        [places, ends]
+        (places, ends)
     }
 }
 

@@ -95,7 +95,7 @@ impl Operator {
         let contents = Contents {
             is_export: true,
             sites,
-            rows_of_sites: numbers[0].len() / self.width,
+            rows: numbers[0].len() / self.width,
             shared: shared(sides),
             ..Contents::default()
         };
@@ -193,7 +193,13 @@ impl Operator {
     }
 
     pub(super) fn polynomials<'a>(&'a self, wanted: &'a Wanted) -> Polynomials<'a> {
-        Polynomials { tree: &self.tree, space: self.space(), wanted, by_cluster: FxHashMap::default() }
+        Polynomials {
+            tree: &self.tree,
+            space: self.space(),
+            narrowing: &self.narrowing,
+            wanted,
+            by_cluster: FxHashMap::default(),
+        }
     }
 
     /// Adds what the unions above a region have been given by one kernel.

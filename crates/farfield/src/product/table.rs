@@ -13,7 +13,7 @@ use super::{Kernel, Vectors, Watched};
 use crate::interpolation::Differences;
 use crate::{MAX_ORDER, Orders, rank};
 
-const ROUNDOFF: f64 = f64::EPSILON / 2.0;
+pub(super) const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 /// A coefficient from the transform in double-double is off by this share of the largest value.
 const PRECISE_TRANSFORM: f64 = 1.0 / (1_u128 << 84) as f64;
 /// The threshold for dropping a coefficient is sought by bisection of its logarithm, with these steps up from far below the budget.
@@ -77,6 +77,19 @@ pub(super) struct TableErrors {
     pub coefficients: f64,
 }
 
+/// The Chebyshev coefficients of the polynomial that interpolates a covariance.
+pub(super) struct Coefficients<'a> {
+    pub nodes: Orders,
+    /// With the first variable running fastest. Arbitrary numbers follow them.
+    pub numbers: &'a [f64],
+    /// It is to be added to the first of them.
+    pub constant: Twofold,
+    /// The most by which the polynomial is off.
+    pub error: f64,
+    /// That of the [`Kernel`].
+    pub factor: f64,
+}
+
 /// The polynomial's derivatives at zero. Along a latitude, its Chebyshev coefficients take their place.
 #[derive(Clone, Default)]
 pub(super) struct Table {
@@ -105,14 +118,13 @@ pub(super) struct Tabulator {
 }
 
 impl Tabulator {
-    /// Makes a table that is within the tolerance, unless the grid allows too few terms.
-    pub fn make(
+    /// A table before it is cut.
+    pub fn interpolate(
         &mut self,
         &Kernel { ref covariance, factor, .. }: &Kernel,
         (differences, grid): (&Differences, &Grid),
-        tolerance: f64,
         vectors: &dyn Vectors,
-    ) {
+    ) -> Coefficients<'_> {
         let (nodes, sampled) = (grid.nodes, grid.sampled().map(<[_]>::len));
         let count = rank(sampled);
         self.values.reuse(nodes);
@@ -139,8 +151,21 @@ impl Tabulator {
                 _ => self.values.hi[k * plane..][..plane].fill(0.0),
             }
         }
+        let error = grid.error / factor + grid.grade.of_transform(nodes, magnitude);
+        Coefficients { nodes, numbers: &self.values.hi, constant, error, factor }
+    }
+
+    /// Makes a table in powers that is within the tolerance, unless the grid allows too few terms.
+    pub fn make(
+        &mut self,
+        kernel: &Kernel,
+        (differences, grid): (&Differences, &Grid),
+        tolerance: f64,
+        vectors: &dyn Vectors,
+    ) {
+        let Coefficients { constant, error: known, factor, .. } =
+            self.interpolate(kernel, (differences, grid), vectors);
         let tolerance = tolerance / factor;
-        let known = grid.error / factor + grid.grade.of_transform(nodes, magnitude);
         let (extents, [dropped, roundoffs]) = tile::vectorized(
             #[inline(always)]
             || self.cut((differences, grid), (0.99 * tolerance - known).max(tolerance / 4.0)),
@@ -416,7 +441,7 @@ impl Tabulator {
 }
 
 #[inline(always)]
-fn total([a, b, c, d, e, f, g, h]: [f64; LANES]) -> f64 {
+pub(super) fn total([a, b, c, d, e, f, g, h]: [f64; LANES]) -> f64 {
     ((a + e) + (c + g)) + ((b + f) + (d + h))
 }
 

@@ -2,17 +2,22 @@
 //!
 //! A variable of the table is `a u + b v`, for the places `u` and `v` of two sites in their frames. By the binomial theorem,
 //! the block's coefficient of `(a u)^i / i!` times `(b v)^j / j!` is the table's derivative of order `i + j`. So the block times
-//! the moments against the powers of `v` is a convolution.
+//! the moments against the powers of `v` is a convolution. A coupled operator multiplies by a [matrix](super::coupling) instead.
+
+use std::cell::OnceCell;
 
 use rustc_hash::FxHashMap;
-use tile::{Convolution, MOST_TERMS, Terms};
+use tile::sparse_quads::{Four, Multiplied, Products};
+use tile::{Convolution, Doubles, MOST_TERMS, Terms};
 
 use super::basis::{Basis, flushed};
+use super::coupling::Coupling;
 use super::errors::Charges;
 use super::moments::{Known, Polynomials, largest};
 use super::plan::Pair;
 use super::staircase::Staircase;
 use super::table::{TableErrors, Tabulator};
+use super::tails::Units;
 use super::{Kernel, Operator, Vectors};
 use crate::tree::Id;
 
@@ -33,6 +38,31 @@ struct Read<'a> {
     numbers: &'a [f64],
     /// For each vector, the largest size of one that is read. Empty unless the operator has weights.
     sizes: Vec<f64>,
+    /// All that the pairs read.
+    needed: Staircase,
+    /// Those [in single](Units), and where their lines start. They are made when first read.
+    singles: OnceCell<(Doubles, Vec<u32>)>,
+}
+
+impl Read<'_> {
+    fn singles(&self, units: &Units) -> (&[f32], &[u32]) {
+        let (singles, starts) = self.singles.get_or_init(|| {
+            let (width, starts, mut singles) =
+                (units.sizes.len(), self.needed.starts(), units.zeros(self.needed.len()));
+            tile::vectorized(
+                #[inline(always)]
+                || {
+                    let rows: &mut [f32] = bytemuck::cast_slice_mut(&mut singles);
+                    for (ends, &first) in starts.windows(2).zip(&self.starts) {
+                        let line = ends[0] as usize * units.stride()..ends[1] as usize * units.stride();
+                        units.narrow(&self.numbers[first as usize * width..], &mut rows[line]);
+                    }
+                },
+            );
+            (singles, starts)
+        });
+        (bytemuck::cast_slice(singles), starts)
+    }
 }
 
 /// What is kept from one pair to the next.
@@ -40,6 +70,11 @@ struct Read<'a> {
 struct Workspace {
     tabulator: Tabulator,
     convolution: Convolution,
+    coupling: Coupling,
+    /// The rows that a coupling meets, of the polynomial and of the moments.
+    fours: [Vec<Four>; 2],
+    /// That of each vector's product with it.
+    factors: Vec<f64>,
     /// Those of each polynomial's lines.
     starts: FxHashMap<Id, Vec<u32>>,
 }
@@ -55,8 +90,18 @@ impl Translation<'_> {
         let (operator, mut workspace, read) = (self.operator, Workspace::default(), self.read(pairs));
         for (nth, pair) in pairs.iter().enumerate() {
             let next = pairs.get(nth + 1).and_then(|next| read.get(&next.seen_from(self.part)[1].0));
-            let (ids, next) = (pair.sides.map(|side| side.0), next.map_or(&[][..], |it| it.numbers));
-            let errors = self.block(pair, (&read, next), polynomials, &mut workspace);
+            let (ids, errors) = (
+                pair.sides.map(|side| side.0),
+                match operator.is_coupled {
+                    true => self.couple(pair, (&read, next), polynomials, &mut workspace),
+                    false => self.block(
+                        pair,
+                        (&read, next.map_or(&[][..], |it| it.numbers)),
+                        polynomials,
+                        &mut workspace,
+                    ),
+                },
+            );
             for [own, other] in [ids, [ids[1], ids[0]]].into_iter().filter(|ids| ids[0].part() == self.part) {
                 let sizes = [own, other].map(|id| read.get(&id).map_or(&[][..], |it| &it.sizes));
                 let sites = [own, other].map(|id| operator.tree[id].sites.len() as f64);
@@ -88,9 +133,61 @@ impl Translation<'_> {
                 }
             }
             let sizes = sizes.into_iter().map(f64::from_bits).collect();
-            (id, Read { degrees, starts, numbers: &numbers[..degrees.len() * width], sizes })
+            (
+                id,
+                Read {
+                    degrees,
+                    starts,
+                    numbers: &numbers[..degrees.len() * width],
+                    sizes,
+                    needed,
+                    singles: OnceCell::new(),
+                },
+            )
         };
         needs.into_iter().map(read).collect()
+    }
+
+    fn couple(
+        &self,
+        pair: &Pair,
+        (read, next): (&FxHashMap<Id, Read>, Option<&Read>),
+        polynomials: &mut Polynomials,
+        Workspace { tabulator, coupling, starts, fours, factors, .. }: &mut Workspace,
+    ) -> TableErrors {
+        let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
+        let grid = pair.grid.as_ref().expect("these pairs have tables");
+        let units @ Units { sizes, .. } = &operator.narrowing.units;
+        let degrees = pair.sides.map(|side| side.1.expect("a table reads moments"));
+        let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
+        let table = tabulator.interpolate(self.kernel, (&differences, grid), self.vectors);
+        let wanted =
+            [0, 1].map(|own| ids[own].part() == self.part && operator.takes([ids[own], ids[1 - own]]));
+        let errors = coupling.make(
+            (&table, &differences),
+            (degrees, wanted),
+            [pair.error, operator.narrowing.in_singles],
+        );
+        for [own, other] in [[0, 1], [1, 0]].into_iter().filter(|sides| wanted[sides[0]]) {
+            let (y, x, [of_y, of_x]) = (polynomials.at(ids[own]), &read[&ids[other]], &mut *fours);
+            coupling.list(own, of_y, starts.entry(ids[own]).or_insert_with(|| y.degrees.starts()));
+            if !coupling.singles.is_empty() {
+                let (rows, starts) = x.singles(units);
+                coupling.list(other, of_x, starts);
+                factors.clear();
+                factors.extend(sizes.iter().map(|size| size * coupling.unit));
+                let next =
+                    next.map_or(&[][..], |it| it.singles.get().map_or(it.numbers, |singles| &singles.0));
+                let x = Multiplied { rows, fours: of_x, next: bytemuck::cast_slice(next) };
+                coupling.singles.add(own, Products { rows: &mut y.numbers, fours: of_y, factors }, x);
+            }
+            coupling.list(other, of_x, &x.starts);
+            factors.clear();
+            factors.resize(operator.width, coupling.unit);
+            let x = Multiplied { rows: x.numbers, fours: of_x, next: &[] };
+            coupling.doubles.add(own, Products { rows: &mut y.numbers, fours: of_y, factors }, x);
+        }
+        errors
     }
 
     fn block(
@@ -98,7 +195,7 @@ impl Translation<'_> {
         pair: &Pair,
         (read, next): (&FxHashMap<Id, Read>, &[f64]),
         polynomials: &mut Polynomials,
-        Workspace { tabulator, convolution, starts }: &mut Workspace,
+        Workspace { tabulator, convolution, starts, .. }: &mut Workspace,
     ) -> TableErrors {
         let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
         let grid = pair.grid.as_ref().expect("these pairs have tables");

@@ -110,7 +110,9 @@ impl Matrix {
             let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
             let size = |[_, squares]: &[f64; 2]| (squares / regions.order.rows.len() as f64).sqrt();
             let sizes = Vec::from_iter(self.sums(tolerances).iter().map(size));
-            [rough.without_weights().narrowed(&sizes), fine.sampled(sampler)]
+            let is_coupled = self.index == 0 && Operator::suits_couplings(&regions.tree, tolerances[0]);
+            let rough = if is_coupled { rough.coupled() } else { rough.without_weights() };
+            [rough.narrowed(&sizes), fine.sampled(sampler)]
         })
     }
 }

@@ -1,8 +1,8 @@
-//! Multiplies the lines of a ragged array by the leading part of one square matrix, in place.
+//! Multiplies the lines of a ragged array by the leading part of one square matrix.
 
 use super::convolution::MOST_TERMS;
 use super::family::{Family, Job};
-use super::simd::{Isa, Solving, Vector};
+use super::simd::{AddTo, Isa, Solving, Vector};
 
 /// The most doubles in a register.
 const WIDEST: usize = 8;
@@ -24,16 +24,47 @@ impl LineMatrix<'_> {
     pub const BAND: usize = 4;
 }
 
-/// The `numbers` are in rows of `width`, which is a multiple of 8. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
-/// triangular, the bits of a number do not depend on how long its line is.
-pub fn multiply_lines(numbers: &mut [f64], width: usize, [rows, ends]: [&[u32]; 2], matrix: LineMatrix) {
-    Family::current().run(Lines { numbers, width, rows, ends, matrix });
+/// Where the lines that are multiplied come from, and what becomes of the rows that the products go to.
+#[derive(Clone, Copy)]
+pub enum LineSource<'a> {
+    /// They are those very rows.
+    InPlace,
+    /// They are the listed rows of another array, and the products replace what was there.
+    Replacing(&'a [f64], &'a [u32]),
+    /// The same, but the products are added.
+    Adding(&'a [f64], &'a [u32]),
 }
 
+/// The `numbers` are in rows of `width`, which is a multiple of 8. Each line is a list of `rows`, up to the next of the `ends`. If the matrix is lower
+/// triangular, the bits of a number do not depend on how long its line is.
+pub fn multiply_lines(
+    (numbers, width): (&mut [f64], usize),
+    [rows, ends]: [&[u32]; 2],
+    matrix: LineMatrix,
+    source: LineSource,
+) {
+    let has = |numbers: &[f64], rows: &[u32]| {
+        rows.iter().max().is_none_or(|&last| (last as usize) < numbers.len() / width)
+    };
+    assert!(has(numbers, rows) && width.is_multiple_of(WIDEST));
+    let to = numbers.as_mut_ptr();
+    let from = match source {
+        LineSource::InPlace => (to.cast_const(), rows),
+        LineSource::Replacing(numbers, rows) | LineSource::Adding(numbers, rows) => {
+            assert!(has(numbers, rows));
+            (numbers.as_ptr(), rows)
+        }
+    };
+    let adds = matches!(source, LineSource::Adding(..));
+    Family::current().run(Lines { from, to: (to, rows), adds, width, ends, matrix });
+}
+
+/// Both arrays have the rows that are listed with them.
 struct Lines<'a> {
-    numbers: &'a mut [f64],
+    from: (*const f64, &'a [u32]),
+    to: (*mut f64, &'a [u32]),
+    adds: bool,
     width: usize,
-    rows: &'a [u32],
     ends: &'a [u32],
     matrix: LineMatrix<'a>,
 }
@@ -43,13 +74,11 @@ impl Job for Lines<'_> {
 
     #[inline(always)]
     fn run<I: Isa>(mut self, _: I) {
-        let (lanes, count, mut start) = (I::Double::LANES, self.numbers.len() / self.width, 0);
-        assert!(self.rows.iter().all(|&row| (row as usize) < count));
-        assert!(self.width.is_multiple_of(WIDEST));
+        let (lanes, mut start) = (I::Double::LANES, 0);
         for &end in self.ends {
-            let (line, mut column) =
-                (&self.rows[std::mem::replace(&mut start, end as usize)..end as usize], 0);
-            assert!(line.len().next_multiple_of(BAND) <= MOST_TERMS.min(self.matrix.entries.len()));
+            let (own, mut column) = (std::mem::replace(&mut start, end as usize)..end as usize, 0);
+            assert!(own.len().next_multiple_of(BAND) <= MOST_TERMS.min(self.matrix.entries.len()));
+            let line = [&self.from.1[own.clone()], &self.to.1[own]];
             while column < self.width {
                 // SAFETY: the argument proves the features, and the rows have these columns.
                 column += unsafe {
@@ -72,22 +101,20 @@ impl Lines<'_> {
     /// # Safety
     /// The CPU has the features of `V`. The line has at most [`MOST_TERMS`] rows, which exist and have those columns.
     #[inline(always)]
-    unsafe fn multiply<V: Solving<Word = f64>, const N: usize>(
+    unsafe fn multiply<V: Solving<Word = f64> + AddTo<f64>, const N: usize>(
         &mut self,
-        line: &[u32],
+        [sources, line]: [&[u32]; 2],
         column: usize,
     ) -> usize {
-        let (LineMatrix { entries, is_lower, is_transposed }, numbers) =
-            (self.matrix, self.numbers.as_mut_ptr());
+        let LineMatrix { entries, is_lower, is_transposed } = self.matrix;
         let (across, along) = if is_transposed { (1, MOST_TERMS) } else { (MOST_TERMS, 1) };
-        let at =
-            |row: u32, nth: usize| numbers.wrapping_add(row as usize * self.width + column + nth * V::LANES);
+        let at = |row: u32, nth: usize| row as usize * self.width + column + nth * V::LANES;
         let mut old = [[std::mem::MaybeUninit::<V>::uninit(); N]; MOST_TERMS];
         // SAFETY: as the caller vouches. A band lies within the matrix, and only the rows of `old` that were written are read.
         unsafe {
-            for (old, &row) in old.iter_mut().zip(line) {
+            for (old, &row) in old.iter_mut().zip(sources) {
                 for (nth, old) in old.iter_mut().enumerate() {
-                    old.write(V::load(at(row, nth)));
+                    old.write(V::load(self.from.0.add(at(row, nth))));
                 }
             }
             for first in (0..line.len()).step_by(BAND) {
@@ -109,7 +136,8 @@ impl Lines<'_> {
                 for (row, sums) in sums.iter().enumerate() {
                     if let Some(&row) = line.get(first + row) {
                         for (nth, sum) in sums.iter().enumerate() {
-                            sum.store(at(row, nth));
+                            let to = self.to.0.add(at(row, nth));
+                            if self.adds { sum.add_to(to, 1.0) } else { sum.store(to) }
                         }
                     }
                 }
@@ -139,14 +167,23 @@ mod tests {
                 |r: usize, c: usize| if is_lower && c > r { 0.0 } else { ((3 * r + c) % 7) as f64 - 2.0 };
             let entries = &from_fn::<_, MOST_TERMS, _>(|r| from_fn(|c| entry(r, c)));
             let old = (0..rows.len() * width).map(|nth| (nth % 13) as f64).collect_vec();
-            let mut new = old.clone();
-            multiply_lines(&mut new, width, [&rows, &ends], LineMatrix { entries, is_lower, is_transposed });
+            let (matrix, others) = (LineMatrix { entries, is_lower, is_transposed }, (0..61).collect_vec());
+            let product = |rows: &[u32], source| {
+                let mut new = old.clone();
+                multiply_lines((&mut new, width), [rows, &ends], matrix, source);
+                new
+            };
+            let new = product(&rows, LineSource::InPlace);
+            let [replaced, added] = [LineSource::Replacing(&old, &rows), LineSource::Adding(&old, &rows)]
+                .map(|it| product(&others, it));
             for (start, end) in [0].into_iter().chain(ends).tuple_windows() {
                 let line = &rows[start as usize..end as usize];
                 for (r, vector) in iproduct!(0..line.len(), 0..width) {
                     let at = |nth: usize| line[nth] as usize * width + vector;
                     let term = |c| old[at(c)] * if is_transposed { entry(c, r) } else { entry(r, c) };
                     assert_eq!(new[at(r)], (0..line.len()).map(term).sum::<f64>());
+                    let other = (start as usize + r) * width + vector;
+                    assert_eq!([replaced[other], added[other] - old[other]], [new[at(r)]; 2]);
                 }
             }
         }

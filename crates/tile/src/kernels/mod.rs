@@ -33,6 +33,7 @@ mod rows;
 mod simd;
 pub(crate) mod single_solve;
 pub(crate) mod slots;
+pub mod sparse_quads;
 pub(crate) mod squares;
 pub mod taylor;
 pub(crate) mod trace;
