@@ -79,12 +79,12 @@ impl Cube {
 
     /// From values to coefficients, in double.
     pub fn transform(&mut self, orders: Orders) {
-        self.multiply(orders, |order| &rule(order).matrix[0]);
+        self.multiply(orders, |order| &rule(order).matrix[0], tile::turn_mirrored);
     }
 
     /// From coefficients to the polynomial's derivatives at zero.
     pub fn differentiate(&mut self, orders: Orders) {
-        self.multiply(orders, |_| &POWERS.derivatives);
+        self.multiply(orders, |_| &POWERS.derivatives, tile::turn);
     }
 
     /// The same along the first variable alone.
@@ -104,9 +104,14 @@ impl Cube {
         std::mem::swap(&mut self.hi, to);
     }
 
-    fn multiply(&mut self, orders: Orders, matrix: impl Fn(usize) -> &'static Turn) {
+    fn multiply(
+        &mut self,
+        orders: Orders,
+        matrix: impl Fn(usize) -> &'static Turn,
+        turn: fn(&[f64], &mut [f64], &Turn, [usize; 2]),
+    ) {
         for order in orders.into_iter().rev().filter(|&order| order > 1) {
-            tile::turn(&self.hi, &mut self.spare[0], matrix(order), [order, rank(orders) / order]);
+            turn(&self.hi, &mut self.spare[0], matrix(order), [order, rank(orders) / order]);
             std::mem::swap(&mut self.hi, &mut self.spare[0]);
         }
     }
@@ -133,7 +138,7 @@ impl Cube {
 /// What [`Cube::transform`] can add to the sum of the sizes of the coefficients, in roundoffs of that sum.
 ///
 /// Along one variable the transform is orthogonal but for a factor of at most `sqrt(2 / p)`. So after `m` terms its partial sums
-/// have a 1-norm of at most `sqrt(2m)`. Each is rounded once, and so is each product and each entry of the matrix. The
+/// have a 1-norm of at most `sqrt(2m)`. Each is rounded once, and so is each sum of two mirrored values and each entry of the matrix. The
 /// later variables magnify those errors by at most their Lebesgue constants.
 pub(super) fn roundings(orders: Orders) -> f64 {
     orders.into_iter().rev().filter(|&order| order > 1).fold(1.0, |earlier, order| {
