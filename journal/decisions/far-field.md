@@ -6,7 +6,7 @@
 fourfold with each doubling. Interpolating distant blocks makes it linear. But the check trusts nothing, so the interpolation needs a
 proved error, and the fingerprints that stood witness to the entries need a successor.
 
-Most pairs now have a [table](tables-of-differences.md) in place of the nodes of this page.
+Most pairs now have a [table](tables-of-differences.md) or a [coupling](couplings.md) in place of the nodes of this page.
 
 Times below are from one thread of a shared and busy Xeon, and are good to about 20%. Counts of entries are exact.
 
