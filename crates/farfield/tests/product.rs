@@ -173,7 +173,7 @@ fn a_coupled_product_is_far_within_its_bound_and_nearly_symmetric_with_the_same_
         let bound = in_tolerances(by_region.iter().map(|it| it.squares).sum(), sites.len());
         let skews = (0..3).map(|nth| (dot(&x[nth], &y[3]) - dot(&x[3], &y[nth])).powi(2));
         let asymmetry = in_tolerances(skews.sum(), 6 * sites.len());
-        assert!(error < 3e-3 && error < bound && bound < 0.4, "{layout}: {error:e} under {bound}");
+        assert!(error < 3e-3 && error < bound && bound < 0.3, "{layout}: {error:e} under {bound}");
         assert!(asymmetry < 1e-4, "{layout}: {asymmetry:e}");
     }
 }

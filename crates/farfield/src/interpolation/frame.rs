@@ -16,7 +16,9 @@ const SLACK: f64 = 8.0 * f64::EPSILON;
 const LOOSENING: f64 = 1.0 + 101.0 * f64::EPSILON;
 
 /// The logarithm of how much more the sizes of two frames' Chebyshev coefficients add up to than their differences' do.
-const CHEBYSHEV_MARGIN: f64 = 5.0;
+const CHEBYSHEV_MARGIN: f64 = 3.5;
+/// That takes a frame at most this many degrees beyond those of the differences.
+const FURTHER_DEGREES: f64 = 2.0;
 
 /// A box round some sites. Any side may have no length.
 ///
@@ -94,9 +96,9 @@ impl Differences {
             };
             let whole = rate(1.0);
             for (orders, shares) in sides.iter_mut().zip(self.shares).filter(|it| it.0[axis] > 1) {
-                let fewer =
-                    (order * f64::from(whole) + CHEBYSHEV_MARGIN) / f64::from(rate(shares[axis].abs())) - 0.5;
-                orders[axis] = (fewer.min(order + 1.0).min(MAX_ORDER as f64) as usize).max(1);
+                let needed =
+                    (order * f64::from(whole) + CHEBYSHEV_MARGIN) / f64::from(rate(shares[axis].abs()));
+                orders[axis] = (needed.min(order + FURTHER_DEGREES).ceil() as usize).clamp(1, MAX_ORDER);
             }
         }
         sides
