@@ -131,7 +131,7 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
     }
 }
 
-/// The forecast of the witness counts on the small true error, and the check charges any asymmetry some hundred times.
+/// The witness charges the true error, and the check charges any asymmetry some hundred times.
 #[test]
 fn a_coupled_product_is_far_within_its_bound_and_nearly_symmetric_with_the_same_bits_on_any_gang() {
     let mut rng = ChaCha8Rng::seed_from_u64(6);

@@ -85,7 +85,7 @@ impl FarField {
         let longest = setup.covariance.model().fields().map(|field| field.range()).fold(0.0, f64::max);
         let is_long = regions.tree.diameter() <= MOST_RANGES * longest;
         let covariance = if is_long { setup.centred() } else { &setup.covariance }.clone();
-        let tolerances = aim.expected_tolerances(&setup, &regions.tree);
+        let tolerances = aim.expected_tolerances(&setup, order.rows.len());
         let sources = (0..regions.tree.parts()).map(|_| OnceLock::new()).collect();
         (asked.is_some() || regions.is_cheaper(&setup, &covariance, tolerances)).then_some(Self {
             setup,
