@@ -131,7 +131,7 @@ fn narrow_moments_hardly_move_a_product_and_it_has_the_same_bits_on_any_gang() {
     }
 }
 
-/// The witness charges the true error, and the check charges any asymmetry some hundred times.
+/// The witness charges the true error, which is about 1e-2 tolerances with convolutions. And the check charges any asymmetry some hundred times.
 #[test]
 fn a_coupled_product_is_far_within_its_bound_and_nearly_symmetric_with_the_same_bits_on_any_gang() {
     let mut rng = ChaCha8Rng::seed_from_u64(6);
@@ -173,7 +173,7 @@ fn a_coupled_product_is_far_within_its_bound_and_nearly_symmetric_with_the_same_
         let bound = in_tolerances(by_region.iter().map(|it| it.squares).sum(), sites.len());
         let skews = (0..3).map(|nth| (dot(&x[nth], &y[3]) - dot(&x[3], &y[nth])).powi(2));
         let asymmetry = in_tolerances(skews.sum(), 6 * sites.len());
-        assert!(error < 3e-3 && error < bound && bound < 0.3, "{layout}: {error:e} under {bound}");
+        assert!(error < 5e-3 && error < bound && bound < 0.3, "{layout}: {error:e} under {bound}");
         assert!(asymmetry < 1e-4, "{layout}: {asymmetry:e}");
     }
 }

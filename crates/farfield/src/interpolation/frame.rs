@@ -16,9 +16,9 @@ const SLACK: f64 = 8.0 * f64::EPSILON;
 const LOOSENING: f64 = 1.0 + 101.0 * f64::EPSILON;
 
 /// The logarithm of how much more the sizes of two frames' Chebyshev coefficients add up to than their differences' do.
-const CHEBYSHEV_MARGIN: f64 = 3.5;
+const CHEBYSHEV_MARGIN: f64 = 4.0;
 /// That takes a frame at most this many degrees beyond those of the differences.
-const FURTHER_DEGREES: f64 = 2.0;
+const FURTHER_DEGREES: f64 = 3.0;
 
 /// A box round some sites. Any side may have no length.
 ///
