@@ -76,6 +76,19 @@ def test_known_noise_logarithms_and_reml_together(cluster: Cluster, method: str)
     assert found["upper"] == pytest.approx(np.exp(upper) - 0.5, rel=2e-3)
 
 
+@pytest.mark.parametrize("method", METHODS)
+def test_the_bound_holds_for_a_gradient_by_the_scale_alone(cluster: Cluster, method: str) -> None:
+    """The values are far larger than the model expects, so that Lemma 70's term is most of the bound."""
+    dense, _, fields = case(*CASES["zero mean"])
+    dense.data["value"] *= 100
+    centred = dense.data.height - dense.data.height.mean()
+    exact = np.linalg.solve(dense.sigma, dense.values) @ (centred * dense.values) - centred.sum()
+    fields = fields | METHODS[method] | {"gradient": ["scale_height"]}
+    answer = cluster.evaluate(opened(cluster, dense.data), dense.parameters, **fields)
+    standard_error = answer["information"]["scale_height"]["scale_height"] ** 0.5
+    assert abs(answer["gradient"]["scale_height"] - exact) / standard_error <= answer["gradient_error_bound"]
+
+
 def test_a_centre_only_moves_the_variances(cluster: Cluster) -> None:
     dense, _, fields = case(*CASES["effects and noise"])
     square = scales(pd.DataFrame({"height": [3.0], "year": [1900.0]}), dense.parameters, dense.data)[0] ** 2

@@ -58,13 +58,16 @@ impl<'a> Derivative<'a> {
     pub fn parts(&self, checked: &Checked, removed: &[Direction], margin: f64) -> [f64; 3] {
         let (trace, trace_error) = self.setup.slope_of_log_scales(self.term);
         let own = |along: &Direction| 2.0 * self.between(along, along);
-        let error = |along: &Direction| {
+        let length = |along: &Direction| {
             let probes = &self.image(along)[self.setup.data_vectors()..];
-            let length = margin * (dot(probes, probes) / probes.len() as f64).sqrt();
-            let mean = checked.basis[self.setup.effects.levels..].iter();
-            let with_mean = mean.map(|term| self.between(along, term).powi(2)).sum::<f64>().sqrt();
+            margin * (dot(probes, probes) / probes.len() as f64).sqrt()
+        };
+        let mean = &checked.basis[self.setup.effects.levels..];
+        let of_mean = mean.iter().map(|term| length(term).powi(2)).sum::<f64>().sqrt();
+        let error = |along: &Direction| {
+            let with_mean = mean.iter().map(|term| self.between(along, term).powi(2)).sum::<f64>().sqrt();
             let rounding = checked.rounding_of_sums() + (Scale::ROUNDINGS + 4.0) * f64::EPSILON;
-            checked.solution_error(along) * length
+            checked.solution_error(along) * (length(along) + checked.mean_error() * of_mean)
                 + checked.mean_error() * with_mean
                 + rounding * self.sums.size_of_form(Term::Scale(self.term), along)
         };
