@@ -185,6 +185,24 @@ def test_a_local_term_is_a_column_that_follows_the_roughness(cluster: Cluster) -
     )
 
 
+def test_a_local_term_does_not_depend_on_the_kinds(cluster: Cluster) -> None:
+    """A node keeps the term for the next request, so nodes with other pasts would otherwise have other terms."""
+    data = patchy(400).assign(kind=np.arange(400) % 4 // 3 + 1)
+    data["value"] *= np.where(data.kind == 2, 1e4, 1)
+    point = {"variance": 1, "range": 0.03, "smoothness": 0.5, "nugget": 0.1, "scale_local(0.1)": 1}
+    fields = {"scale": ["local(0.1)"], "mean": {"covariates": ["x"]}, "predict": data[["x", "y"]][:9].to_dict("list")}
+    plain = cluster.evaluate(opened(cluster, data.drop(columns="kind")), point, **fields)
+    by_kind = cluster.evaluate(opened(cluster, data), point | {"nugget2": 1e8}, nugget_by="kind", **fields)
+    assert by_kind["prediction"]["scale"] == plain["prediction"]["scale"]
+
+
+def test_a_local_term_that_spans_the_map_changes_nothing(cluster: Cluster) -> None:
+    data, options = patchy(400), {"fixed": {"smoothness": 0.5}, "mean": {}}
+    fit = fitted(cluster, data, scale=["local(15)"], **options)
+    assert fit["loglik"] == pytest.approx(fitted(cluster, data, **options)["loglik"], abs=0.02)
+    assert "its width may not suit" in " ".join(fit["warnings"])
+
+
 def test_a_local_term_evens_out_the_coverage(tmp_path: Path) -> None:
     table, data, fit = patchy(3000), tmp_path / "data.csv", tmp_path / "fit.json"
     table.assign(third=pd.qcut(table.exponent, 3, labels=False)).to_csv(data, index=False)

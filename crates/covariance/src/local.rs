@@ -67,9 +67,10 @@ impl Local {
     pub fn new(
         term: &str,
         dataset: &Dataset,
-        (mean, marks): (&Mean, &Marks),
+        (mean, noise): (&Mean, Option<&String>),
         is_of_logs: bool,
     ) -> Result<(Self, Dataset), MeanError> {
+        let marks = &Marks { noise: noise.cloned(), ..Marks::default() };
         let make = || {
             let rows = Rows::new(dataset, (mean, marks), is_of_logs)?;
             let (local, terms) = Self::of(&rows, Self::width(term).expect("the model is valid"));

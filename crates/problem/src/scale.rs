@@ -74,7 +74,7 @@ impl Problem {
         let Some(term) = model.local_term() else { return Ok(None) };
         let key = (term.to_owned(), mean.clone(), marks.noise.clone(), model.shift().is_some());
         let make = || {
-            let (local, dataset) = Local::new(term, self.dataset(), (mean, marks), key.3)?;
+            let (local, dataset) = Local::new(term, self.dataset(), (&key.1, key.2.as_ref()), key.3)?;
             Ok(Arc::new(Localized { problem: Self::new(dataset), local, term: term.into() }))
         };
         let is_sound = |it: &Arc<Localized>| it.local.is_intact() && !it.problem.is_damaged();

@@ -1,7 +1,7 @@
 //! Where a search looks for the parameters of a [scale](covariance::Scale). They start at zero.
 
 use api::{Error, Optimize, invalid};
-use covariance::{MOST_EXPONENT, Model, Parameter, Role, ScaleTotals, Search, SmallFactor, Transform};
+use covariance::{Local, MOST_EXPONENT, Model, Parameter, Role, ScaleTotals, Search, SmallFactor, Transform};
 use geometry::{Dataset, Sites};
 use itertools::{Itertools, izip};
 
@@ -13,8 +13,12 @@ const MOST_CHANGE: f64 = 4.0;
 /// A term is collinear with the earlier ones if they leave less than this share of its spread.
 const COLLINEAR: f64 = 1e-6;
 
-/// The options with the centre of any scale, and the greatest size of each of its parameters. The `sites` have its terms.
-pub fn decided(options: &Optimize, dataset: &Dataset, sites: &Sites) -> Result<(Optimize, Vec<f64>), Error> {
+/// The options with the centre of any scale, and the bounds of each of its parameters. The `sites` have its terms.
+pub fn decided(
+    options: &Optimize,
+    dataset: &Dataset,
+    sites: &Sites,
+) -> Result<(Optimize, Vec<[f64; 2]>), Error> {
     let model = options.model()?;
     if !model.has_scale() {
         return Ok((options.clone(), Vec::new()));
@@ -53,8 +57,11 @@ pub fn decided(options: &Optimize, dataset: &Dataset, sites: &Sites) -> Result<(
     let most = |(spread, reach): (f64, f64)| {
         (MOST_CHANGE / spread).min(0.99 * MOST_EXPONENT / terms.len() as f64 / reach).min(1e100)
     };
-    let most = izip!(spreads, totals.reaches(&model.scale())).map(most).collect();
-    Ok((Optimize { scale_centre: model.scale_centre().to_vec(), ..options.clone() }, most))
+    // A local term that spans the map differs between rows only by each one's own error, which it leaves out. A negative
+    // parameter would read that error back.
+    let bounds = |(most, term): (f64, &String)| [if Local::is_named(term) { 0.0 } else { -most }, most];
+    let all = izip!(spreads, totals.reaches(&model.scale())).map(most).zip(&options.scale).map(bounds);
+    Ok((Optimize { scale_centre: model.scale_centre().to_vec(), ..options.clone() }, all.collect()))
 }
 
 pub struct Scale;
@@ -66,12 +73,12 @@ impl Component for Scale {
 
     fn search(&self, parameter: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
         let Role::Scale(term) = parameter.role else { return None };
-        let most = scales.most_of_scale[term];
-        Some(Search { start, least: -most, most, transform: Transform::Identity })
+        let [least, most] = scales.bounds_of_scale[term];
+        Some(Search { start, least, most, transform: Transform::Identity })
     }
 
     fn meaning_of_bound(&self, parameter: &Parameter, _: bool) -> Option<&'static str> {
         matches!(parameter.role, Role::Scale(_))
-            .then_some(": the term may have a few extreme values, or rows whose values do not vary")
+            .then_some(": the term may have a few extreme values, or rows whose values do not vary; or if it is `local`, its width may not suit")
     }
 }
