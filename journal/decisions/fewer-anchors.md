@@ -32,6 +32,21 @@ Each cell has the former policy, and then this one. All rows are from before the
 So `medium` gains next to nothing on one node at this size. It trades bases for flops, and a gang pays three times as much for a basis.
 On all 800,000 sites of `strong`, short steps took 870 kflop for 1,070.
 
+**On paths that nothing was tuned on.** These had a caution of `1.1 + 2.2 s`, up to 4.5, which is near what was built. The two builds had different allocators, so their times do not compare, and **no gain in time has been measured.**
+The *modelled* cost is `8 + 0.3 probes + (10 + kflop / 28)(1 + 1.7 s^0.7)` µs a site, where `s` is the share of blocks that searched. New weights add 12, a second pass `45 + probes / 2`, and a second attempt 100.
+Weights that last take about 20, so it overstates the gains of the last three datasets by up to 0.05.
+
+| | Anchors | Bases with new weights | Second passes | Mean probes | kflop | Modelled |
+|---|---|---|---|---|---|---|
+| nine drawn layouts, 26 points each | 90, 69 | 60, 55 | 21, 22 | 54, 54 | 474, 478 | 77, 74 |
+| `cities`, 60 points | 9, 6 | 4, 1 | 0, 0 | 46, 43 | 389, 319 | 55, 47 |
+| `medium`, 60 points | 2, 4 | 38, 7 | 0, 0 | 38, 44 | 382, 389 | 54, 51 |
+| the sphere, 60 points | 6, 6 | 26, 7 | 1, 1 | 43, 35 | 287, 316 | 53, 47 |
+| `strong`, 40 points | 10, 8 | 33, 18 | 0, 2 | 102, 68 | 812, 718 | 115, 90 |
+
+**Two of the nine layouts needed far more memory.** On `drawn-701-6`, a smooth field with little noise, one point took a second pass with 254 probes, and 1,664 MB where the old path's peak was 735. Another took a second attempt.
+`drawn-702-3` has no nugget. It took fewer second passes, but two of them with 126 probes, and 643 MB for 480.
+
 ## Why the first attempt was blamed
 
 The [run that condemned it](../runs/paths-against-2bd36ceb.md) showed twice the memory on four layouts. That is what one second pass takes.
@@ -44,6 +59,8 @@ The [run that condemned it](../runs/paths-against-2bd36ceb.md) showed twice the 
 So one part did harm, and the rest may be chance. A stretch of a few points says little about how often a policy meets a second pass.
 
 ## What lost, and what was not built
+
+*A mistake:* the new fields were at first left out of their records while they had their defaults. An attempt is stored without names, so it could not be read, and every point began again as an anchor. Only a real node showed that.
 
 | | |
 |---|---|
