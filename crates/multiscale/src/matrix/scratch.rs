@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 
 use bytemuck::Zeroable;
-use tile::{BLOCK_QUADS, BlockSquares, Fingerprint, PANEL, Quad};
+use geometry::SIBLINGS;
+use tile::{BLOCK_QUADS, BlockSquares, Fingerprint, PANEL, Quad, Summed};
 
 use super::pair::Pair;
 
@@ -15,6 +16,7 @@ pub(super) struct Scratch {
     pub quads: [Quad; BLOCK_QUADS],
     pub seals: [Fingerprint; BLOCK_QUADS],
     pub pairs: [Pair; PANEL],
+    pub summed: [Summed; SIBLINGS],
 }
 
 thread_local! {

@@ -2,6 +2,8 @@
 //!
 //! A rotation takes each wanted quad of the square's columns by itself. The sum of those four is rotated again here, as one column.
 
+use bytemuck::Zeroable;
+
 use super::family::{Family, Job};
 use super::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad, row_sums};
 use super::simd::{Isa, Solving, Vector};
@@ -9,16 +11,17 @@ use crate::{Aligned, PANEL, Square};
 
 type Lanes = [f64; PANEL];
 
-/// A rotation that is taken first, with the sum of each of its quads of columns once that has been wanted.
-pub struct Summed<'a> {
-    rotation: &'a Square,
-    sums: [Option<Lanes>; QUADS_IN_PANEL],
+/// For one rotation, the sum of each of its quads of columns, once a review has wanted that.
+#[derive(Default, Zeroable)]
+pub struct Summed {
+    sums: [Lanes; QUADS_IN_PANEL],
+    are_known: [bool; QUADS_IN_PANEL],
 }
 
-impl<'a> Summed<'a> {
-    /// With no sums as yet.
-    pub fn new(rotation: &'a Square) -> Self {
-        Self { rotation, sums: [None; QUADS_IN_PANEL] }
+impl Summed {
+    /// Makes it ready for another rotation.
+    pub fn clear(&mut self) {
+        self.are_known = Default::default();
     }
 }
 
@@ -38,36 +41,37 @@ pub struct Reviewed {
 pub fn review<const TRANSPOSED: bool>(
     (quads, mask): (&[Quad; PANEL], Mask),
     square: &Square,
-    (rows, columns): (&Square, &mut Summed),
+    [rows, columns]: [&Square; 2],
+    of_columns: &mut Summed,
 ) -> Reviewed {
-    Family::current().run(Reviewing::<TRANSPOSED> { quads, mask, square, rows, columns })
+    Family::current().run(Reviewing::<TRANSPOSED> { quads, mask, square, rows, columns, of_columns })
 }
 
-struct Reviewing<'a, 'b, const TRANSPOSED: bool> {
+struct Reviewing<'a, const TRANSPOSED: bool> {
     quads: &'a [Quad; PANEL],
     mask: Mask,
     square: &'a Square,
     rows: &'a Square,
-    columns: &'a mut Summed<'b>,
+    columns: &'a Square,
+    of_columns: &'a mut Summed,
 }
 
-impl<const TRANSPOSED: bool> Job for Reviewing<'_, '_, TRANSPOSED> {
+impl<const TRANSPOSED: bool> Job for Reviewing<'_, TRANSPOSED> {
     type Output = Reviewed;
 
     #[inline(always)]
     fn run<I: Isa>(self, isa: I) -> Reviewed {
-        let Self { quads, mask, square, rows, columns: Summed { rotation, sums } } = self;
+        let Self { quads, mask, square, rows, columns, of_columns: Summed { sums, are_known } } = self;
         let (down, across) = if TRANSPOSED { (QUADS_IN_PANEL, 1) } else { (1, QUADS_IN_PANEL) };
         let mut squares = [0.0; QUAD];
-        for (nth, sum) in sums.iter_mut().enumerate() {
+        for (nth, weights) in sums.iter_mut().enumerate() {
             let wanted = mask >> (nth * across) & if TRANSPOSED { 0x1111 } else { 0xf };
             if wanted == 0 {
                 continue;
             }
-            let weights = match sum {
-                Some(weights) => weights,
-                None => sum.insert(sum_of_quad(isa, rotation, nth)),
-            };
+            if !std::mem::replace(&mut are_known[nth], true) {
+                *weights = sum_of_quad(isa, columns, nth);
+            }
             let Aligned(half) = &times(isa, square, weights);
             let Aligned(whole) = &mut Aligned([[0.0; QUAD]; QUADS_IN_PANEL]);
             if wanted == 1 {
@@ -92,19 +96,19 @@ impl<const TRANSPOSED: bool> Job for Reviewing<'_, '_, TRANSPOSED> {
     }
 }
 
-/// The sum of a square's entries, with the bits that a [review](Reviewed::sum) gives.
-pub fn sum_of_entries(square: &Square) -> f64 {
-    Family::current().run(Summing(square))
+/// A square's norm and the sum of its entries, with the bits that a [`review`] gives.
+pub fn norm_and_sum(square: &Square) -> [f64; 2] {
+    Family::current().run(Measuring(square))
 }
 
-struct Summing<'a>(&'a Square);
+struct Measuring<'a>(&'a Square);
 
-impl Job for Summing<'_> {
-    type Output = f64;
+impl Job for Measuring<'_> {
+    type Output = [f64; 2];
 
     #[inline(always)]
-    fn run<I: Isa>(self, isa: I) -> f64 {
-        measure(isa, self.0)[1]
+    fn run<I: Isa>(self, isa: I) -> [f64; 2] {
+        measure(isa, self.0)
     }
 }
 
@@ -185,10 +189,10 @@ mod tests {
             iproduct!(Family::available(), [1, 0x11, 0x13, 0x1208, 0xffff], [false, true])
         {
             UNDER_TEST.set(Some(family));
-            let (mut quads, mut summed) = ([[[f64::NAN; QUAD]; QUAD]; PANEL], Summed::new(&columns));
+            let (mut quads, mut summed) = ([[[f64::NAN; QUAD]; QUAD]; PANEL], Summed::default());
             let mut review = |quads: &[Quad; PANEL]| match is_transposed {
-                true => review::<true>((quads, mask), &square, (&rows, &mut summed)),
-                false => review::<false>((quads, mask), &square, (&rows, &mut summed)),
+                true => review::<true>((quads, mask), &square, [&rows, &columns], &mut summed),
+                false => review::<false>((quads, mask), &square, [&rows, &columns], &mut summed),
             };
             match is_transposed {
                 true => rotate_transposed(&mut quads, mask, &square, [&columns, &rows]),
@@ -196,7 +200,9 @@ mod tests {
             }
             let (Reviewed { gap, norm, sum }, entries) = (review(&quads), square.as_flattened());
             assert!(gap < 1e-14 && (norm - crate::dot(entries, entries).sqrt()).abs() < 1e-14);
-            assert!(sum == sum_of_entries(&square) && (sum - entries.iter().sum::<f64>()).abs() < 1e-13);
+            assert!(
+                [norm, sum] == norm_and_sum(&square) && (sum - entries.iter().sum::<f64>()).abs() < 1e-13
+            );
             for (bit, entry) in iproduct!((0..PANEL).filter(|bit| mask >> bit & 1 == 1), 0..PANEL) {
                 let mut wrong = quads;
                 wrong[bit].as_flattened_mut()[entry] += 1e-9;
