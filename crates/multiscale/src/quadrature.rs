@@ -25,6 +25,8 @@ const STEP: f64 = 0.25;
 const MOST_STEPS: usize = 20;
 /// A block has rules with at most this many others, which is twice the usual.
 const LONGEST_ROW: usize = 64;
+/// Rules take about 100 bytes a site. With more sites than this, memory is dearer than the time that they save.
+const MOST_SITES: usize = 1 << 22;
 
 /// Chebyshev's polynomials at his nodes, by node and then by degree.
 static COSINES: LazyLock<[[f64; PANEL]; PANEL]> = LazyLock::new(|| {
@@ -168,6 +170,7 @@ impl Rules {
     /// That of the blocks `a > b`, which have no padding. Making one takes twice as long as it saves, and a node that has borrowed a
     /// patch may never see it again. So that is done only when it is asked for a second time, and only if it `may_last`.
     pub fn get(&self, sites: &Sites, blocks @ [a, b]: [usize; 2], may_last: bool) -> Option<Rule> {
+        let may_last = may_last && sites.len() <= MOST_SITES;
         let row = if may_last { self.rows.get_or_make(0, a, Row::default) } else { self.rows.get(0, a)? };
         let Listed { blocks: asked, rules } = &mut *row.0.lock().unwrap_or_else(PoisonError::into_inner);
         let Some((_, state)) = asked.iter_mut().find(|it| it.0 as usize == b) else {
