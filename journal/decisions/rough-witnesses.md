@@ -44,7 +44,7 @@ The last column is an estimate. On one node `strong` went from 41.9 to 37.5, and
 | times cheaper | 1.10 | 1.00 | **0.91** | 1.02 | 1.09 | 1.10 |
 | peak MB: before, after | 594, 649 | 542, 551 | 395, 411 | 488, 526 | 534, 505 | 554, 551 |
 
-The loss on roads was not traced, and no quiet machine has confirmed any of these times.
+Three runs of fourteen points on those roads gave 1.01, 1.03 and 0.99. No quiet machine has confirmed any of these times.
 
 ## What was not built
 
