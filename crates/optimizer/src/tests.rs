@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use api::Information;
 use api::Mean;
 use covariance::Design;
-use covariance::simulate::{Case, Layout, Simulation};
+use covariance::simulate::{Case, Simulation};
 use geometry::Dataset;
 
 use super::start::blocks::Blocks;
@@ -254,43 +254,6 @@ fn a_warm_start_saves_evaluations_and_does_not_depend_on_the_threads() {
     let (estimate, path) = run(search.starting_at(first.clone()), |model| data.evaluate(model));
     assert!(first == again && path[0] == first.model && path.len() <= 2);
     assert!((estimate.unwrap().loglik - data.maximum().loglik).abs() < 0.01);
-}
-
-#[test]
-fn a_whole_start_that_suits_many_sites_takes_the_place_of_the_survey() {
-    /// It is asked for its size whenever the approximation is evaluated.
-    #[derive(Default)]
-    struct Counting(AtomicUsize);
-
-    impl Crew for Counting {
-        fn size(&self) -> usize {
-            self.0.fetch_add(1, Ordering::Relaxed);
-            0
-        }
-
-        fn helper(&self) -> Option<Helper> {
-            None
-        }
-    }
-    let truth = Model::matern(1.0, 0.1, 0.5, 0.3);
-    let simulation = Simulation { layout: Layout::Uniform, model: truth, sites: 17_000, seed: 1 };
-    let mut csv = Vec::new();
-    simulation.draw().unwrap().write_csv(&mut csv).unwrap();
-    let dataset = Dataset::from_csv(&csv).unwrap();
-    let begin = |start: Parameters| {
-        let (search, data) = Search::with_data(&dataset, &Optimize { start, ..Optimize::default() }).unwrap();
-        let crew = Arc::new(Counting::default());
-        let start = search.warm_start(data, (2, crew.clone()), &Default::default());
-        (start.model, crew.0.load(Ordering::Relaxed))
-    };
-    let (surveyed, in_full) = begin(Parameters::default());
-    let (resumed, fewer) = begin((&truth).into());
-    let (misled, more) = begin((&Model::matern(1.0, 1e-7, 3.0, 1.0)).into());
-    assert!(3 * fewer < 2 * in_full && more > in_full, "{fewer}, {in_full}, {more}");
-    for model in [resumed, misled] {
-        let is_near = |(a, b): (&f64, &f64)| (a / b - 1.0).abs() < 0.05;
-        assert!(model.values().iter().zip(surveyed.values()).all(is_near), "{model:?}, {surveyed:?}");
-    }
 }
 
 #[test]

@@ -112,9 +112,6 @@ impl Search {
 
     fn explore(&self, mut approximation: Approximation) -> Option<Start> {
         let (options, space, scales) = (&self.options, self.space(), &self.scales);
-        if let Some(climbs) = self.resume(&mut approximation) {
-            return self.start_from(&mut approximation, climbs, Leads::default());
-        }
         if !space.guess.metric().is_euclidean() && !approximation.blocks.are_exact() {
             let climbs =
                 FIRST_ROUND.climb(&[space.guess], space, &approximation.likelihood(SURVEYED_BLOCKS, space));
@@ -147,61 +144,15 @@ impl Search {
             let (climbs, faint) = finds.map(|finds| approximation.follow(finds)).unwrap_or_default();
             values(climbs.iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect())
         });
-        let (climbs, faint) = approximation.follow(finds);
-        let best = climbs.first()?.best()?.value.model;
+        let (mut climbs, faint) = approximation.follow(finds);
+        let best = climbs.first()?.best()?.value.clone();
         // A sample may miss what all the sites show.
         if weight > 1.0 && !doubtful.is_empty() {
             let likelihood = approximation.likelihood(LAST_ROUND.blocks, space);
             let ground =
                 Ground { scales, likelihood, glance: None, weight: approximation.weight(LAST_ROUND.blocks) };
-            doubtful = ground.doubtful(options, best);
+            doubtful = ground.doubtful(options, best.model);
         }
-        let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
-        let leads = Leads { rivals: values(faint), under, ends, doubtful, has_tried_again: false };
-        self.start_from(&mut approximation, climbs, leads)
-    }
-
-    /// The climb from a start that has every parameter, such as an earlier fit, in place of a survey. Nothing if a survey would
-    /// be cheap, or is needed for a test or an interval, or if a climb from the usual guess ends clearly higher.
-    fn resume(&self, approximation: &mut Approximation) -> Option<Vec<Climb>> {
-        let (options, space, count) = (&self.options, self.space(), approximation.blocks.count());
-        let is_given = |name| options.start.get(name).or(options.fixed.get(name)).is_some();
-        let is_plain =
-            options.test.is_empty() && options.intervals.is_empty() && !approximation.has_few_stations;
-        (is_plain && count > FEW_BLOCKS && space.guess.names().all(is_given)).then_some(())?;
-        let usual =
-            Space::new(&self.scales, &Optimize { start: Default::default(), ..options.clone() }).ok()?;
-        approximation.suit(&space.guess);
-        let (likelihood, weight) =
-            (approximation.likelihood(SURVEYED_BLOCKS, space), approximation.weight(SURVEYED_BLOCKS));
-        let round = Round { tolerance: weight, ..FIRST_ROUND };
-        let rival = round.climb(&[space.holding(&usual.guess)], space, &likelihood).remove(0);
-        let own = space.scale.best(likelihood.by(Vec::new()).evaluate(space.guess).ok()?);
-        let least = rival.height() - approximation.margin(SURVEYED_BLOCKS);
-        // If the start is as good as a sample can tell, a climb on that would only lead away from it.
-        let (mut start, mut climbs) = (own.model, Vec::new());
-        if own.loglik < least {
-            start = round
-                .climb(&[start], space, &likelihood)
-                .iter()
-                .find(|it| it.height() >= least)
-                .and_then(peak)?;
-        }
-        for round in &Round::all(count, &space.guess)[1..] {
-            climbs = approximation.climb(round, &[start], space);
-            start = peak(&climbs[0])?;
-        }
-        Some(climbs)
-    }
-
-    /// From the `climbs` that may be the highest, in order. The others come first among the rivals of the `leads`.
-    fn start_from(
-        &self,
-        approximation: &mut Approximation,
-        mut climbs: Vec<Climb>,
-        mut leads: Leads,
-    ) -> Option<Start> {
-        let (space, best) = (self.space(), climbs.first()?.best()?.value.clone());
         let correction = (!approximation.has_few_stations).then(|| {
             if climbs.len() > 1 {
                 approximation.suit(&best.model);
@@ -217,9 +168,14 @@ impl Search {
             .top(&climbs[0])
             .unwrap_or(best.model)
             .scaled(self.factor_for(best.loglik, Some(VOUCHING[0])));
-        let others = climbs[1..].iter().filter_map(|climb| approximation.top(climb));
-        leads.rivals.splice(..0, others.map(|model| model.values().to_vec()));
-        Some(Start { model, correction, leads: Some(leads) })
+        let rivals =
+            values(climbs[1..].iter().filter_map(|climb| approximation.top(climb)).chain(faint).collect());
+        let ends = ends.into_iter().map(|(nth, model)| (nth, model.values().to_vec())).collect();
+        Some(Start {
+            model,
+            correction,
+            leads: Some(Leads { rivals, under, ends, doubtful, has_tried_again: false }),
+        })
     }
 }
 
