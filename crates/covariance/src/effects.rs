@@ -8,7 +8,7 @@
 use geometry::{Knot, MOST_SLOPES};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, Model, Parameter, Role, slope_named};
+use crate::{Domain, Parameter, Role};
 
 /// The most levels that may have indicators. Each is one more vector to solve for, and judging those takes their cube.
 pub const MAX_LEVELS: usize = 1_000;
@@ -46,23 +46,6 @@ impl Blocks {
     /// The block of each effect in turn.
     pub fn each(&self) -> impl Iterator<Item = usize> + use<> {
         self.0.into_iter().enumerate().flat_map(|(block, count)| std::iter::repeat_n(block, count))
-    }
-}
-
-impl Model {
-    /// The block of effects whose variance is the parameter at `index`, if there is one.
-    pub fn block_of(&self, index: usize) -> Option<usize> {
-        let name = self.parameters().nth(index)?.name;
-        slope_named(name).map(|slope| 1 + slope).or((name == EFFECT_VARIANCE.name).then_some(0))
-    }
-
-    /// The variance of each block of effects. Those that it lacks have zero.
-    pub fn block_variances(&self) -> [f64; BLOCKS] {
-        let mut all = [0.0; BLOCKS];
-        for (index, &value) in self.values().iter().enumerate() {
-            self.block_of(index).inspect(|&block| all[block] = value);
-        }
-        all
     }
 }
 

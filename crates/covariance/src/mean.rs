@@ -104,6 +104,15 @@ pub enum MeanError {
     Scale(#[from] ScaleError),
 }
 
+/// Refuses `knots` that are too many beside so many `levels`. The list may have been cut short at [`MAX_KNOTS`].
+pub fn check_knots(knots: Vec<Knot>, levels: usize) -> Result<Vec<Knot>, MeanError> {
+    match knots.len() {
+        1.. if knots.len() + levels > MAX_KNOTS => Err(MeanError::TooManyKnots),
+        _ if !knots.iter().all(Knot::is_resolved) => Err(MeanError::KnotsTooClose),
+        _ => Ok(knots),
+    }
+}
+
 /// The vectors that an evaluation solves for: the residual, an indicator for each level of any random effects, the loadings
 /// on each knot of any slopes, and then the basis. For the gradient by a shift, the [slopes](Vector::Slope) come last.
 #[derive(Clone, Debug)]

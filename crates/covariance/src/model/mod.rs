@@ -1,15 +1,21 @@
 //! A family of covariances, with a value for each of its parameters.
 
+mod effects;
+mod nuggets;
+mod scale;
+
 use std::fmt::{self, Debug, Display};
 
 use geometry::{Anisotropy, Metric};
 use itertools::Itertools;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+pub use self::nuggets::Nuggets;
+use self::scale::ScaleTerms;
 use crate::family::matern::Matern;
-use crate::scale::{self, ScaleError, ScaleTerms};
+use crate::scale::{PREFIX, ScaleError};
 use crate::{
-    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, nuggets, slopes,
+    Domain, EFFECT_VARIANCE, Extension, FAMILIES, Family, Parameter, Role, Transformation, slopes,
     transformation,
 };
 
@@ -267,7 +273,7 @@ impl Model {
 
     /// The terms of its scale.
     pub fn scale_terms(&self) -> impl Iterator<Item = &str> {
-        self.scale.names().map(|name| &name[scale::PREFIX.len()..])
+        self.scale.names().map(|name| &name[PREFIX.len()..])
     }
 
     /// Their centre, if it has been given one.
