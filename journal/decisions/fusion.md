@@ -61,5 +61,6 @@ Not done: under `spacetime` a site's effect spans many stations. It still needs 
 
 ## A start in place of the survey
 
-A start that has every parameter is held against one climb from the usual guess, on the survey's sample. Unless that ends clearly higher, the rounds on more sites begin at the start.
-On 100,000 sensors that saves about 4 core-seconds, but an exact evaluation takes 6.5, and whether a second is needed is chance. Two later hours took 17 and 23 with `--start`, and 21 and 18 without. So the gain is small for a plain model.
+This was built in the commit "Let a start with every parameter take the place of the survey", and removed. Such a start was held against one climb from the usual guess, on the survey's sample. Unless that ended clearly higher, the rounds on more sites began at the start.
+On 100,000 sensors that saved about 4 core-seconds, but an exact evaluation takes 6.5, and whether a second is needed is chance. Two later hours took 17 and 23 with `--start`, and 21 and 18 without. So no gain could be measured.
+The price was that a peak which neither climb reaches was never sought, and the fit did not say so. `--start` is for finding a higher peak too, so it must not search less than a fit without one.
