@@ -19,7 +19,8 @@ meaning_of <- function(model, covariance) {
     dated = if (!is.null(marks[["time"]])) model[["dated"]],
     levels = I(as_utf8(as.character(model[["nugget_levels"]]))),
     slopes = I(as_utf8(as.character(model[["slopes"]]))), knots = model[["knots"]],
-    scale = I(as.character(spread_terms(model))), scale_centre = I(as.double(model[["spread"]]$centre)), scale_basis = model[["spread"]][["basis"]],
+    scale = I(as.character(spread_terms(model))), scale_centre = I(as.double(model[["spread"]]$centre)),
+    scale_basis = model[["spread"]][["basis"]],
     expressions = stats::setNames(lapply(computed, columns), texts(computed))
   )))
 }
@@ -52,7 +53,8 @@ record_of <- function(fit) {
 
 # The cluster's record, with its lists kept as lists when they are sent back.
 as_record <- function(json) {
-  for (name in intersect(names(json), c("coordinates", "response", "levels", "slopes", "scale"))) json[[name]] <- I(json[[name]])
+  lists <- c("coordinates", "response", "levels", "slopes", "scale")
+  for (name in intersect(names(json), lists)) json[[name]] <- I(json[[name]])
   for (name in intersect(names(json), c("centre", "scale_centre"))) json[[name]] <- I(as.double(json[[name]]))
   if (length(json[["expressions"]])) json$expressions <- lapply(json$expressions, I)
   json
