@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use check::Sums;
-use problem::pieces::Left;
 use problem::predictors::Choice;
+use problem::predictors::pieces::Left;
 use serde::{Deserialize, Serialize};
 use tile::{Cast, Precision, Profile, Sealed};
 

@@ -19,8 +19,8 @@ use tile::{Cast, Dense, Intact, Original, PANEL, Sealed, Twofold};
 
 use crate::aims::{Aims, Guess, rank};
 use crate::landmarks::Landmarks;
-use crate::pieces::Depot;
 use crate::predictors::Source;
+use crate::predictors::pieces::Depot;
 use crate::problem::{Ordered, Problem};
 use crate::request::Request;
 use crate::scale::ScaledNoise;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use graph::{Class, Stage, Summary};
-use problem::pieces::{Depot, Left, Piece};
 use problem::predictors::Choice;
+use problem::predictors::pieces::{Depot, Left, Piece};
 use ptg::{Form, Home};
 use rustc_hash::FxHashMap;
 use tile::Precision;

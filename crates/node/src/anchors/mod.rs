@@ -19,7 +19,8 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use ledger::{Caller, Ledger, OwnerId, Role, Run};
+use ledger::{Caller, Ledger, OwnerId, Role, Run, RunId};
+use likelihood::pieces::Piece;
 use likelihood::{Attempt, Cached, Predictors, Problem};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -62,13 +63,16 @@ impl Cached for Decoded {
     }
 }
 
+/// The pieces that this node's runs have left, by run and checksum.
+type Waiting = HashMap<(RunId, u64), Arc<Piece>>;
+
 #[derive(Clone)]
 pub struct Anchors {
     endpoint: Endpoint,
     datasets: Arc<Datasets>,
     /// The most recently used first.
     files: Arc<Mutex<VecDeque<Kept>>>,
-    waiting: Arc<Mutex<pieces::Waiting>>,
+    waiting: Arc<Mutex<Waiting>>,
 }
 
 struct Kept {

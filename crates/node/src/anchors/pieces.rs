@@ -20,9 +20,6 @@ use super::{Anchors, TIMEOUT, owner_of};
 use crate::calls::{self, Question, Service};
 use crate::datasets::wait_for;
 
-/// The pieces that this node's runs have left, by run and checksum.
-pub(super) type Waiting = HashMap<(RunId, u64), Arc<Piece>>;
-
 /// Asks the node that has left a piece to keep it, and to have copies taken by the first `others`. The answer is its holders.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Keep {

@@ -1,4 +1,4 @@
-//! Kept [predictors](super::predictors) in *pieces*, so that no node has to hold or send those of a whole dataset.
+//! Kept [predictors](super) in *pieces*, so that no node has to hold or send those of a whole dataset.
 //!
 //! Each place of a gang makes one piece, of the blocks that it has regressed, and leaves it in its node's [`Depot`]. The answer
 //! has only the pieces' labels. A later gang may be cut otherwise, and each of its nodes fetches the pieces that cover its blocks.
@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::predictors::OfBlock;
+use super::OfBlock;
 
 /// The predictors of a run of blocks in each of the first few levels, or in all.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,8 @@
 //!
 //! Kept predictors are only hints. The check trusts no selection, and a list that is not valid for its block is not used.
 
+pub mod pieces;
+
 use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::QUADS_IN_PANEL;
 
-use crate::pieces::{Depot, Label, Pieces};
+use self::pieces::{Depot, Label, Pieces};
 
 /// A loss is stored in this many bits, as the place of the nearest of the [`LOSSES`].
 const LOSS_BITS: u32 = 4;
