@@ -47,7 +47,8 @@ type Summary<K> = <<K as Kernel>::Graph as Graph>::Summary;
 type Queue<K> = BinaryHeap<Reverse<(u64, Tile<K>)>>;
 
 /// Most waits are for a slow node, and few for a lost message. So before this many quiet ticks, an engine asks again only
-/// when it has nothing to run, and only the node that it has waited for longest.
+/// when it has nothing to run, and only the node that it has waited for longest. But once it has done that as many times, it
+/// asks all: each answer ends the quiet, so hundreds of lost messages would otherwise be asked for one by one.
 const ASKS_ALL: u32 = 4;
 /// After this many quiet ticks an engine stops backing off and asks again at a steady pace.
 const LONGEST_BACKOFF: u32 = 8;
@@ -104,6 +105,8 @@ pub struct Engine<K: Kernel> {
     actions: Vec<Action<K>>,
     mail: Mail<K::Graph>,
     quiet_ticks: u32,
+    /// How often it has asked one node again since it last asked all.
+    lone_questions: u32,
     /// See [`Self::set_frugal`].
     is_frugal: bool,
 }
@@ -135,6 +138,7 @@ impl<K: Kernel> Engine<K> {
             actions: Vec::new(),
             mail: Mail::new(),
             quiet_ticks: 0,
+            lone_questions: 0,
             is_frugal: false,
         };
         if !accumulators.is_empty() {
@@ -354,8 +358,11 @@ impl<K: Kernel> Engine<K> {
         let pulls = self.copies.in_transit().map(|order| (order.tile, Note::Deliver(order)));
         let stall = self.stall().filter(|_| self.has_nothing_to_run());
         let awaited = stall.map(|(Stall::Unfinished(_, node) | Stall::InTransit(_, node))| node);
-        let is_asked = |&(tile, _): &(Tile<K>, _)| quiet >= ASKS_ALL || Some(self.owner(tile)) == awaited;
-        for (tile, note) in watches.chain(pulls).filter(is_asked).collect::<Vec<_>>() {
+        let asks_all = quiet >= ASKS_ALL || awaited.is_some() && self.lone_questions >= ASKS_ALL;
+        let is_asked = |&(tile, _): &(Tile<K>, _)| asks_all || Some(self.owner(tile)) == awaited;
+        let questions = Vec::from_iter(watches.chain(pulls).filter(is_asked));
+        self.lone_questions = if asks_all { 0 } else { self.lone_questions + u32::from(awaited.is_some()) };
+        for (tile, note) in questions {
             self.tell(self.owner(tile), note);
         }
     }

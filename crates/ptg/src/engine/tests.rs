@@ -88,3 +88,59 @@ fn a_tile_that_may_be_a_spare_is_no_news_that_its_owner_has_finished_it() {
     reader.hear(1, Note::Finished(0, ()));
     assert_eq!(reader.take_stint().map(|stint| stint.tile), Some(1));
 }
+
+/// Each node has the tile with its number, and the first one's reads all the others.
+struct Star;
+
+const POINTS: usize = 100;
+
+#[rustfmt::skip]
+impl Graph for Star {
+    type Tile = usize;
+    type Summary = ();
+    type Format = ();
+    type Task = ();
+    fn nodes(&self) -> usize { 1 + POINTS }
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = usize> + Send> { Box::new([node].into_iter()) }
+    fn home(&self, node: usize) -> Home { Home { node, strand: 0 } }
+    fn rank(&self, tile: usize) -> u64 { tile.wrapping_sub(1) as u32 as u64 }
+    fn last_reader(&self, _: usize) -> u64 { self.rank(0) }
+    fn priority(&self, _: usize, _: u32) -> u64 { ROUTINE }
+    fn often_ends_at_once(&self, _: usize) -> bool { false }
+    fn steps(&self, tile: usize) -> u32 { if tile == 0 { POINTS as u32 + 1 } else { 1 } }
+    fn inputs(&self, tile: usize, step: u32) -> Inputs<Self> {
+        Some(step as usize + 1).filter(|&input| tile == 0 && input <= POINTS).into_iter().collect()
+    }
+    fn plan(&self, _: usize, _: u32, inputs: &[&()]) -> Plan<Self> {
+        if inputs.is_empty() { Plan::Conclude(()) } else { Plan::Skip }
+    }
+    fn room(&self, _: &Read<Self>, (): &()) -> u64 { 0 }
+}
+
+impl Kernel for Star {
+    type Graph = Self;
+    type State = ();
+    type Data = ();
+
+    fn run(&self, _: Stint<Self>) -> Outcome<Self> {
+        Outcome::Finished((), None)
+    }
+}
+
+/// A member's first questions are all lost if it starts long before the others. It once asked them again one by one.
+#[test]
+fn many_lost_questions_take_few_ticks_to_ask_again() {
+    let mut engine = Engine::<Star>::new(Arc::new(Star), 0, LIMITS);
+    engine.actions().for_each(drop);
+    let is_ready = |_| {
+        engine.tick();
+        for action in Vec::from_iter(engine.actions()) {
+            if let Action::Tell(owner, Note::Watch(tile)) = action {
+                engine.hear(owner, Note::Finished(tile, ()));
+            }
+        }
+        engine.take_stint().is_some()
+    };
+    let ticks = (0..10 * POINTS).position(is_ready).expect("it comes to an end");
+    assert!(ticks < POINTS / 5, "{ticks}");
+}
