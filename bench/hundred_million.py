@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Up to a hundred million sites on rings, against exact answers: a first point, later ones, a fit and a map.
 
-    bench/hundred_million.py rings draw --sites 100000000                  writes rings.npz and rings.json; needs SciPy
+    bench/hundred_million.py rings draw --sites 99990000                   writes rings.npz and rings.json; needs SciPy
     bench/hundred_million.py rings upload first later --server URL,URL     needs NumPy
     bench/hundred_million.py rings fit map --server URL,URL
 
@@ -157,7 +157,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("stem", type=Path)
     parser.add_argument("steps", nargs="+", choices=["draw", "upload", "first", "later", "fit", "map", "square"])
-    parser.add_argument("--sites", type=int, default=100_000_000)
+    parser.add_argument("--sites", type=int, default=99_990_000)
     parser.add_argument("--traces", type=Path, metavar="FOLDER", help="trace the evaluations, for bench/phases.py")
     harness.add_cluster_arguments(parser)
     options, are_right = parser.parse_args(), True

@@ -48,6 +48,6 @@ def test_what_is_said_to_fit_is_admitted_and_no_more(data, tmp_path, threads, me
     assert evaluation.get("error", {}).get("code") == (None if fits else "too_large")
 
 
-@pytest.mark.parametrize("count, nodes, was_answered", [(10**7, 64, True), (25 * 10**6, 116, True), (10**8, 248, False)])
+@pytest.mark.parametrize("count, nodes, was_answered", [(10**7, 64, True), (25 * 10**6, 116, True), (10**8, 491, True), (10**8, 248, False)])
 def test_the_plan_agrees_with_the_largest_runs(count, nodes, was_answered):
     assert printed("plan", "--sites", count, "--nodes", nodes)["fits_in_memory"] == was_answered

@@ -5,7 +5,7 @@
 **Problem.** [A hundred million sites](hundred-million.md#a-hundred-million) failed on 496 machines of 4 GiB. The median node fitted, but 55 were full, and those came in runs.
 
 **How we looked.** A patched build of 2bd36ceb ordered 100,001,412 sites on the rings of `tests/millions.py` on one machine, with made-up values. It then ran the real tasks of single members of 496, and counted their live bytes by kind.
-It ran the regressions up to level 3 and the packages, but only planned the product, and had no loans. Each figure is of one run. **No whole evaluation of that size has been run since.**
+It ran the regressions up to level 3 and the packages, but only planned the product, and had no loans. Each figure is of one run. A whole evaluation of that size [has since passed](hundred-million.md#the-full-size).
 
 ## The cause
 

@@ -1,12 +1,12 @@
 # Ten million sites, on the way to a hundred million
 
-> Ten million sites on 64 machines, a hundred million that did not fit on 496, and how a node's load grows with the gang.
+> Ten million sites on 64 machines, a hundred million that first did not fit on 496 and then did, and how a node's load grows with the gang.
 
 **The questions that need separate machines.** Do 64 machines of one core and 4 GiB answer ten million sites within 60 s of the upload? One machine of 32 cores cannot say, since it has neither their cores nor their network.
 And if they do, how few hold a hundred million, how long does a later point take there, and does an evaluation outlive a zone?
 Does a node's load stay the same from a million sites on 24 nodes to four million on 96? Our own machine has too little memory to spare for 96.
 
-**A hundred million sites gave no answer.** They were uploaded and ordered, but [the evaluation ran out of memory](#a-hundred-million) on 448 machines and on 496.
+**A hundred million sites gave no answer** until [a second try](#a-second-try). They were uploaded and ordered, but [the evaluation ran out of memory](#a-hundred-million) on 448 machines and on 496.
 
 ## Ten million
 
@@ -95,8 +95,7 @@ Several runs were lost to my own scripts, which wiped the nodes while one was un
 
 ## What is left
 
-- Kept predictors still stop at four million sites, so a later point costs about four fifths of a first.
-- Each node holds 3 to 4 bytes for every site of the dataset, by a profile at ten million. Admission now counts 5, and not 10.
+- Each node holds 3 to 4 bytes for every site of the dataset, by a profile at ten million.
 - Draws, and leaving out whole sites, still load every row on every node.
 
 ## A second try
@@ -139,12 +138,34 @@ Over a later point a core spent 54% in tasks, 3% in the node's other threads, 10
 | The first cluster's fit ran out of memory, with 2.8 GB live on the median node | Shares follow the measured rates, so a node's stretch of the order moves by about its own length. It kept the moments and rotations of every stretch that it had had: about 1,100 MB, where one takes 300 | Above 2^21 sites a node drops its basis once its stretches cover 1.5 shares. The second cluster's fit then passed, but that cluster had also run nothing before it |
 | The first map had 1,035 MB of solutions on one node | A node collected the surroundings of all its targets at once | [Rounds](digests-in-groups.md#rounds) |
 | The second map had 1,132 to 1,233 MB | Each round's tile was held for its inspection at the end | It is inspected and freed when the next round begins. **That is tested only in the simulator** |
-| In three of four attempts at a map the gang stood idle for 35 to 50 s, at the near pairs of the upper levels | **Not found.** Single nodes were busy in turn, outside their workers, so one reader seems to ask for records one by one that their homes must make again | *Failed:* to let a new home seek a piece's cells at its readers. The wait was still 40 s. It is in "Bound what a node of a large gang holds when its share moves, and in a map", and was taken out again |
+| In three of four attempts at a map the gang stood idle for 35 to 50 s, at the near pairs of the upper levels | Found only at the full size, below. *Wrong guess:* that homes had to make records again | *Failed:* to let a new home seek a piece's cells at its readers. The wait was still 40 s. It is in "Bound what a node of a large gang holds when its share moves, and in a map", and was taken out again |
 
 *Wrong guess:* that steps 4 to 6 of [the list](confined-search.md#what-a-site-still-takes) would be needed. A plain point has 1.4 to 1.6 GB live, and what filled the nodes was none of those. They are not built.
+
+### The full size
+
+99,969,786 sites: the rings of `--sites 100000000` less the outermost, since those are 1,412 rows over the limit. Two of 496 machines never got their files, and the gang took 491 of the rest. The build is that of "Let a group's frame cover its members' fourth coordinates", with the profiler.
+It took 207 core-hours. [The client's lines](../runs/results/a-hundred-million.txt).
+
+| Target | Result | MB live on 467 nodes: the median, 90%, the fullest |
+|---|---|---|
+| the exact answer within 120 s of the upload | **Met: 110 s,** of which ordering took 33, after an upload of 37. One attempt, off by 9e-12 | 1,972, 2,171, 2,600 |
+| a later point within 30 s | **Missed: 224 s,** off by 1e-11, on predictors in pieces. The next had taken 109 s and was not finished | 1,582, 1,841, 2,157 |
+| a lost zone, a fit, a map | **Not run.** The time went on waiting for the two machines, on the refused upload, and on looking into that point | |
+
+The first point's tasks took 22 s on the mean machine, which is the limit for this arithmetic without the ordering. A core spent 21% of the 110 s in tasks, 4% in the node's other threads, 12% in the kernel and the tunnel, and 57% idle. Other guests took 5%.
+No point was traced, so there is no table by phase. By its progress, the tasks began after about 45 s, and the regressions ended after about 90. The most resident was 2,918 MiB.
+
+**Why the later point was slow.** Its tasks took 12 s on the mean machine, and the gang then stood idle for 190 s, waiting for the coarse matrix's nodes.
+
+- Members began up to 15 s apart, as their fetches of the predictors show. A node keeps the notes for a run that it has not begun for only 5 s. So an early member's first questions were lost.
+- An engine that gets nowhere for two ticks asked again only the one node that it had waited for longest. The answer ended the quiet, so it never came to asking all. That is half a second for each owner.
+- A node of the coarse matrix reads every branch. 382 branches make 191 s. The quarter's 96 make 48, which was the wait of its maps, whose members fetch their targets first. A first point escapes, since ordering ends for all at once.
+
+An engine now asks all once it has asked single nodes four times. In a test with 100 owners that takes under 20 ticks, where it took 199. **It has not been run on separate machines.** Without the wait that point would have taken about 35 s, so the target would probably still be missed.
 
 ### Admission
 
 The surroundings that it allows for now stop at 800,000 sites, and the tables over the whole dataset count 3 bytes a site, as measured. Above 2^21 sites a gradient and a map are priced by their own phases, in which the near pairs are gone.
 For the quarter it sets aside 2.1 GiB with a gradient, which is the median node's live memory. The fullest tenth have at least an eighth more. They take that from the receive budget, of which no node used over 210 MB.
-For a hundred million on 496 it sets aside 2.25 GiB, or 2.30 with a gradient, of the 2.58 that such a machine has for runs. **Those are extrapolated.**
+For a hundred million on 496 it sets aside 2.25 GiB of the 2.58 that such a machine has for runs. Nine nodes in ten had less live, and the fullest had 2.54. **Its 2.30 GiB with a gradient is probably too little:** on the quarter a gradient added 0.6.
