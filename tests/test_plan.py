@@ -2,6 +2,7 @@
 
 import json
 
+import numpy as np
 import pytest
 from cluster import Cluster, as_flags, cholla, printed
 from samples import POINT, sites
@@ -46,6 +47,16 @@ def test_what_is_said_to_fit_is_admitted_and_no_more(data, tmp_path, threads, me
     with Cluster(1, tmp_path / "cluster", threads, flags=["--memory", memory]) as cluster:
         evaluation = cluster.evaluate(cluster.new_fit(cluster.upload(data.read_bytes())), POINT, method=method)
     assert evaluation.get("error", {}).get("code") == (None if fits else "too_large")
+
+
+def test_a_layer_in_time_is_admitted_where_a_solid_would_not_fit(tmp_path):
+    rng, data = np.random.default_rng(1), tmp_path / "data.csv"
+    rows = np.column_stack([rng.random((80_000, 2)), rng.integers(4, size=80_000), rng.standard_normal(80_000)])
+    np.savetxt(data, rows, delimiter=",", header="x,y,time,value", comments="")
+    model = "--covariance=spacetime --variance=1 --range=0.1 --smoothness=0.5 --nugget=1 --with=time_range=100".split()
+    where = ["--nodes=1", "--threads=1", "--memory=1300MiB"]
+    assert printed("plan", data, *model, *where)["fits_in_memory"]
+    assert printed("loglik", data, *model, *where)["report"]["method"] == "multiscale"
 
 
 @pytest.mark.parametrize("count, nodes, was_answered", [(10**7, 64, True), (25 * 10**6, 116, True), (10**8, 491, True), (10**8, 248, False)])

@@ -87,3 +87,8 @@ Handing one site in four up to the next level was no better.
 - The information of a weakly determined `time_range` scatters by 2.4% among the probes, in either form, on seven sets of 8,500 rows. The answer's `scatter` said 0.5%, for a standard error. That broke a test's 5%, whose case now has a shorter range.
 - The rank that the budget expects was measured on one family of parameters and on CO2. Where it is too hopeful, the check fails and a second attempt follows.
 - Solids without times still look in eight directions.
+
+## Admission cannot tell a solid from a layer
+
+It first priced every large dataset in time as a solid. So 200,000 rows with a long `time_range`, which take 1.6 GiB, were refused on a node of 2 GiB that had answered for them before.
+A submission that would be refused at that price is now taken at the usual one. A solid that does not fit is then refused only once it has run out of memory.

@@ -72,17 +72,23 @@ pub struct Destination {
 /// The last step in pricing any [`submission`], whether a client, a search or an upgrade has made it.
 ///
 /// Nothing is refused for rows that may merge until its stations have been counted. So a submission that would be refused,
-/// for memory or for its quota of `most_seconds`, begins with that.
+/// for memory or for its quota of `most_seconds`, begins with that. Nor is anything refused on the guess that it is a solid in time.
 pub async fn for_its_fit(
     (ledger, machine): (&Ledger, Machine),
     Destination { fit, rows, is_search }: Destination,
     most_seconds: impl Future<Output = Result<Option<u64>, ledger::Error>>,
     mut submission: Submission,
 ) -> Result<Submission, ledger::Error> {
-    if let Some(counting) = attempt(&submission.attempt).and_then(Attempt::counting_stations) {
-        let (refusal, most) = tokio::try_join!(ledger.refusal(fit, submission.demand), most_seconds)?;
-        if is_too_dear(&submission.demand, most) || refusal.is_some() {
-            (submission.attempt, submission.demand) = price(counting, rows, machine);
+    let cheaper = attempt(&submission.attempt).map_or_else(Vec::new, |first| first.cheaper_starts(rows));
+    if !cheaper.is_empty() {
+        let most = most_seconds.await?;
+        for start in cheaper {
+            if !is_too_dear(&submission.demand, most)
+                && ledger.refusal(fit, submission.demand).await?.is_none()
+            {
+                break;
+            }
+            (submission.attempt, submission.demand) = price(start, rows, machine);
         }
     }
     // What the usual attempts would be refused for is refused now, since they follow unless variances are found.

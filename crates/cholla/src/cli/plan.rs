@@ -105,6 +105,7 @@ pub fn run(options: &Options, output: Output) -> Result<(), Error> {
     let least = if options.all { most } else { demand.useful_nodes.min(most) };
     let nodes = (least..most).find(|&nodes| memory(nodes) <= capacity).unwrap_or(most);
     // The cluster accepts it by its size alone, and finds out how hard it is by trying.
+    let first = first.clone().priced_as_in_space(sites).unwrap_or(first);
     let (submitted, memories) =
         (pricing::demand(&first, sites, &Forecast::new(sites, &first, machine)), vec![capacity; most]);
     let plan = Plan {

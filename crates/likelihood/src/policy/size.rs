@@ -25,6 +25,8 @@ pub(crate) struct Size {
     pub panel: PanelSize,
     /// Whether it is priced by the fewest stations, or without its levels or its panel, and so may only [count](Attempt::counted) them.
     pub only_counts: bool,
+    /// Whether it is [priced as if its sites had no times](Attempt::priced_as_in_space).
+    pub is_priced_as_in_space: bool,
 }
 
 impl Size {
@@ -37,6 +39,7 @@ impl Size {
             joins_effects: false,
             panel,
             only_counts: false,
+            is_priced_as_in_space: false,
         }
     }
 }
@@ -63,6 +66,27 @@ impl Attempt {
         let only_counts = request.model.has_indicators();
         let first = Self::first(request, stations.unwrap_or(rows));
         Self { size: Size { stations, fewest_stations, only_counts, ..first.size }, ..first }
+    }
+
+    /// Whether its forecast takes its `rows` for a solid in space and time. Only their sites could tell.
+    pub(crate) fn is_priced_as_a_solid(&self, rows: usize) -> bool {
+        self.request.model.metric().speed.is_some()
+            && self.suits_stored_form(rows)
+            && !self.size.is_priced_as_in_space
+    }
+
+    /// For a first try that would be refused as a solid in time: the same at the usual price, since with a long range in time
+    /// its sites are only a layer. Nothing if it has that price already.
+    pub fn priced_as_in_space(mut self, rows: usize) -> Option<Self> {
+        self.size.is_priced_as_in_space = self.is_priced_as_a_solid(rows);
+        self.size.is_priced_as_in_space.then_some(self)
+    }
+
+    /// What may replace a first try on these `rows`, in turn, for as long as it would be refused.
+    pub fn cheaper_starts(self, rows: usize) -> Vec<Self> {
+        let in_space = self.clone().priced_as_in_space(rows);
+        let counting = in_space.clone().unwrap_or(self).counting_stations();
+        in_space.into_iter().chain(counting).collect()
     }
 
     /// For a first try whose rows would be refused for their number: one that finds out whether they merge, or how large
