@@ -1,6 +1,7 @@
 """The effects of more stations than may have indicators, against `dense_effects`."""
 
 import numpy as np
+import pandas as pd
 import pytest
 import test_effects
 from dense_effects import Mixed
@@ -70,3 +71,17 @@ def test_a_station_is_predicted_with_its_effect_or_else_refused(cluster):
     sites = {name: [new[name].iloc[-1], dense.data[name].iloc[-1]] for name in own}
     error = cluster.evaluate(opened(cluster, dense.data), dense.parameters, **fields | {"predict": sites})["error"]
     assert error["code"] == "invalid_input" and "new site 2 has the effect of a station" in error["message"]
+
+
+def test_they_join_the_noise_in_double_double_too(cluster):
+    rng, sites, noise = np.random.default_rng(5), 1005, 1e-12
+    single = pd.DataFrame(rng.random((sites, 2)), columns=["x", "y"])
+    single["value"] = np.sin(3 * single.x) + 1e-6 * rng.standard_normal(sites)
+    point = {"variance": 1, "range": 0.5, "smoothness": 4}
+    # Two equal rows with twice the noise have the density of one, times that of their difference at zero.
+    twice = cluster.evaluate(
+        opened(cluster, pd.concat([single, single])), point | {"nugget": 2 * noise, "effect_variance": 3 * noise}
+    )
+    once = cluster.evaluate(opened(cluster, single), point | {"nugget": 4 * noise})
+    assert twice["state"] == "saved" and twice["report"]["retries"], twice
+    assert twice["loglik"] == pytest.approx(once["loglik"] - sites / 2 * np.log(8 * np.pi * noise), rel=1e-8)
