@@ -454,6 +454,17 @@ fn the_budget_is_kept() {
 }
 
 #[test]
+fn a_fit_that_is_too_large_is_advised_about_the_terms_that_it_has() {
+    let plain = Model::matern(1.0, 0.1, 0.5, 0.3);
+    let [knots, both] = [plain, plain.with_effects()].map(|model| model.with_slopes(1).unwrap());
+    let names = [plain, plain.with_effects(), knots, both].map(|model| {
+        let message = components::effects::advised(Error::new(Code::TooLarge, "no"), &model).message;
+        ["`effects`", "`knots`"].map(|option| message.contains(option))
+    });
+    assert_eq!(names, [[false, false], [true, false], [false, true], [true, true]]);
+}
+
+#[test]
 fn a_hopeless_search_ends_with_the_reason() {
     for code in [Code::TooLarge, Code::NotPositiveDefinite, Code::Inaccurate, Code::Cancelled] {
         let (end, path) =

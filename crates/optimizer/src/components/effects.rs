@@ -83,7 +83,14 @@ impl Component for RandomEffects {
 
 /// The error that ends a fit of this model. A user may not know that it has effects, or that they take memory.
 pub fn advised(mut error: Error, model: &Model) -> Error {
-    if error.code == Code::TooLarge && model.has_indicators() {
+    if error.code != Code::TooLarge || !model.has_indicators() {
+        return error;
+    }
+    if model.slopes() > 0 {
+        error.message +=
+            ". Each knot takes memory, and twice the step in `knots` leaves about a quarter of them";
+    }
+    if model.effect_variance().is_some() {
         error.message += ". Each level of the random effects takes memory, so a fit with `effects` set to `none` needs less";
     }
     error
