@@ -118,10 +118,11 @@ fn likelihoods_and_gradients() {
             let [own, its] = [&a, &b].map(|it| it.gradient.information[nth][nth]);
             let allowed = a.gradient.error_bound.unwrap() + b.gradient.error_bound.unwrap();
             assert!((x - y).abs() <= allowed * own.sqrt(), "{features}");
-            // The two forms have different probes, and a few knots leave much to those.
+            // The two forms have different probes, and a few knots leave much to those. An information scatters twice as much
+            // as a standard error, so this allows two deviations.
             let scatter =
                 f64::from(features.contains("slopes")) * a.gradient.scatter.hypot(b.gradient.scatter);
-            assert!((own / its - 1.0).abs() < 0.05 + 4.0 * scatter, "{features}: {own} and {its}");
+            assert!((own / its - 1.0).abs() < (4.0 * scatter).max(0.05), "{features}: {own} and {its}");
         }
     }
 }
