@@ -1,10 +1,24 @@
 # Rough witnesses, and near pairs that were made twice
 
-> A witness that agrees only to within a slack, which is charged once; kept rules for sums of entries; why the factor did not halve.
+> Witnesses that agree only to within a slack: built, and removed since they were less sure; why the factor did not halve.
 
 **Problem.** The pairs, factors and traces are half of a later point, and about a fifth of that went on making everything twice. The aim was to halve them. **It was missed: they are 1.1 to 1.2 times cheaper,** and a first point gains at most 1.05.
 
-## What was changed
+**The rough witnesses were removed,** so the figures below overstate what is left. The first row of the next table stays. The rest is in the commit "Give entries, rotations and series rough witnesses", with its Lemma 80.
+
+## Why they were removed
+
+The lemma charged the bound for one wrong *number* that passes, and it was right. But one flipped *bit* can spoil many numbers.
+
+- A wrong factor of a series changes all its quads. With several rows of them only their sum was compared, at the full slack. So the lemma did not bound what passed, where the exact checksum allows only rounding.
+- The sums of entries and of rotated quads had a margin of 64 against such cancelling, but no proof.
+- The shorter series had no bound. If it was off by more than the slack, a fault of that size could pass.
+- Two faults could both pass, and one was charged. The bound on a series' error had no witness.
+- The tests that tamper with an evaluation have under 16,384 sites, so only four new ones met a rough witness.
+
+No wrong answer [was found](../runs/rough-witnesses-and-couplings.md). But the check would have been weaker, for about 3% of a point.
+
+## What was built
 
 The counts are for each 64 sites, at a later point of 200,000. They do not depend on the machine.
 
@@ -15,11 +29,11 @@ The counts are for each 64 sites, at a later point of 200,000. They do not depen
 | **A checksum for each rotation,** in place of a second one | About a quarter of its multiply-adds. Rotations of `strong` took 2.6 and 1.8 µs a site, but the checksums took 0.8. So it gains little here, and should gain more where multiply-adds are the limit. |
 | **A shorter series as the witness of a series** | Modelled vector operations fell by 16% on cities, and 24 to 29% on `strong`. On cities 6% are not confirmed, and are made again. Aiming ten times above the slack, not three, made that 17%. |
 
-One fault is charged once, not for each pair, so the slack can be hundreds of times a pair's tolerance (Lemma 80). It takes about 2% of the tolerance. What a rough witness does not confirm is made again and compared exactly, so a poor rule costs only time.
+One fault was charged once, not for each pair, so the slack could be hundreds of times a pair's tolerance. It took about 2% of the tolerance. What a rough witness did not confirm was made again and compared exactly.
 
 *Wrong guess:* that the slack could follow the budget. A learnt budget stood for eight times the tolerance, and the term took 8% of it.
 
-Under 16,384 sites all witnesses stay exact. With rough ones there, a test of 2,040 sites stopped none of its faults in an expansion: all were below the slack, and no answer left its bound.
+Under 16,384 sites all witnesses stayed exact. With rough ones there, a test of 2,040 sites stopped none of its faults in an expansion: all were below the slack, and no answer left its bound.
 
 ## The new profile
 
@@ -59,6 +73,6 @@ Three runs of fourteen points on those roads gave 1.01, 1.03 and 0.99. No quiet 
 
 ## What is left
 
-- An anchor generates 3,000 squares for a later point's 840, and its series take three times the work. It also makes its pairs one at a time, so no rule serves it at the finest level.
+- An anchor generates 3,000 squares for a later point's 840, and its series take three times the work.
 - Only 400,000 sites of a node are early, as more near pairs would not stay in the window. Taking level 1 in turn with them would lift that.
 - A new basis costs a gang about 3 µs a site in moments, which are still made twice.

@@ -52,7 +52,7 @@ terms! {
         expansions,
         /// The expansions, in the coarse matrix's trace.
         coarse_expansions,
-        /// The differences between numbers that are computed twice as a test for faults, and what a rough witness may overlook (Lemma 80).
+        /// The differences between numbers that are computed twice as a test for faults.
         witnesses,
         /// What the quadratic form leaves out of its residual (Lemma 16).
         residual,

@@ -101,12 +101,6 @@ fn the_multiscale_method_charges_each_of_its_terms() {
 }
 
 #[test]
-fn so_it_does_what_rough_witnesses_may_overlook() {
-    let attempt = multiscale(Request::at(Case::Medium.model()), 3, 32);
-    assert_charged(&problem(Case::Medium, 17_000), attempt, &[("witnesses", "overlooked")]);
-}
-
-#[test]
 fn so_does_the_whole_factor_of_transformed_values() {
     let rows = (0..300).map(|nth| format!("{},{},{}\n", nth * 61 % 997, nth * nth % 991, 1 + nth % 7));
     let dataset = Dataset::from_csv(format!("x,y,value\n{}", String::from_iter(rows)).as_bytes()).unwrap();

@@ -76,8 +76,7 @@ impl Context {
             let entries = Entries { order: basis.order.clone(), covariance: covariance.clone() };
             Matrix::new(basis.clone(), entries, &shape, [allowed, setup.noise.usual])
         };
-        let matrix = matrix_of(setup.centred(), allowed)
-            .with_rough_witnesses(setup.surely_allowed(shape.n, budget), setup.noise.least);
+        let matrix = matrix_of(setup.centred(), allowed);
         // With a small share, it gains more to keep all the finest patches for last, when an idle node can borrow them.
         let has_early_patches =
             setup.predictors.is_kept() && matrix.has_expansions() && !shape.bands_go_first();

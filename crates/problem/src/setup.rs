@@ -204,19 +204,8 @@ impl Setup {
     /// The aims that the attempt was tuned to. Otherwise both are the error in twice the log-likelihood that this `budget`
     /// for `|F|^2` stands for, on `n` sites.
     pub fn aims_with(&self, n: usize, budget: f64) -> Aims {
-        let allowed = self.allowed_by(n, budget);
+        let allowed = budget * self.probes.second_order() / 2.0 / self.rank_on(n).sqrt();
         self.aims.unwrap_or(Aims { expansions: allowed, far_field: allowed })
-    }
-
-    /// A low guess at the error that is allowed in twice the log-likelihood. A budget that was learnt may stand for many times that.
-    pub fn surely_allowed(&self, n: usize, budget: f64) -> f64 {
-        let by_pilot = |guess: Guess| 2.0 * check::TOLERANCE * n as f64 * guess.size;
-        (self.allowed_by(n, budget) / 3.0).min(self.guess.map_or(f64::INFINITY, by_pilot))
-    }
-
-    /// The error that such a budget stands for.
-    fn allowed_by(&self, n: usize, budget: f64) -> f64 {
-        budget * self.probes.second_order() / 2.0 / self.rank_on(n).sqrt()
     }
 
     /// The effective rank that `F^2` is taken to have on `n` sites.

@@ -79,11 +79,6 @@ impl Plan {
     pub fn is_constant(&self) -> bool {
         matches!(self.0, Way::Constant { .. })
     }
-
-    /// The tolerance of its series, if it has one.
-    pub fn of_series(&self) -> Option<f64> {
-        if let Way::Series(tolerance) = self.0 { Some(tolerance) } else { None }
-    }
 }
 
 enum Way {
@@ -278,17 +273,6 @@ impl Expander {
     ) -> Option<Checksum> {
         let Way::Series(tolerance) = plan.0 else { return None };
         self.series.as_ref()?.checksum(multipoles, tolerance, room)
-    }
-
-    /// Writes the quads of a mask to about this tolerance, with no bound on their error. If they are to be `summed`, it writes only the
-    /// sum of those in the mask's hull, as the first. Nothing unless the two boxes have a series.
-    pub fn roughly(
-        &self,
-        multipoles: [&Multipole; 2],
-        (tolerance, is_summed): (f64, bool),
-        to: (&mut [Quad; PANEL], Mask),
-    ) -> Option<()> {
-        self.series.as_ref()?.roughly(multipoles, (tolerance, is_summed), to)
     }
 
     /// The centred covariance at every node, less about its value in the middle, which is returned. The nodes and the values are in

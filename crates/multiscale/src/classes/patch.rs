@@ -132,8 +132,7 @@ impl TaskClass<1> for Patches {
         let levels = if is_early(shape, patch) { 0..shape.levels } else { self.0.foreseen_with(level) };
         self.0.fetch_predictors(self.home([patch]).node, levels)?;
         let maker = self.0.maker(0, patch);
-        let (mut packed, mut quads, mut sums) =
-            (Vec::new(), Vec::new(), Sums { overlooked: matrix.overlooked(), ..Sums::default() });
+        let (mut packed, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
         // Level 1's readers must be known, or its near pairs would be kept without the details that they read, and be made again.
         let mut hand_up = is_early(shape, patch)
             .then(|| self.0.maker_of_level(0, 1, shape.home_of_patch(patch).node).handing_up(blocks.clone()));

@@ -17,9 +17,6 @@ use crate::shape::FIRST_SHARED;
 /// Without expansions all pairs are near. A row then keeps no more of them unasked once it takes this much.
 const LONGEST_ROW: usize = 2 << 20;
 
-/// With so many of their pairs wanted, two blocks of the finest level have the others made too.
-const NEARLY_ALL: usize = 6;
-
 /// The blocks `a >= b`, and all that their pairs of cells have in common.
 pub(super) struct Between<'a> {
     pub maker: Maker<'a>,
@@ -77,10 +74,6 @@ impl Between<'_> {
             *mask = if *mask & lacking == 0 { 0 } else { (*mask | handed_up) & lacking };
         }
         if self.level == 0 {
-            // All sixteen have a cheaper witness than some.
-            if self.maker.readers.is_some() && masks.iter().filter(|&&mask| mask != 0).count() >= NEARLY_ALL {
-                masks = masks.map(|mask| mask | SMOOTH);
-            }
             let room = |cells| self.row.room(self.tile, cells, masks[slot(cells)]);
             return self.maker.make_finest(self.blocks, &masks, room, |room, pair, errors| {
                 room.keep((&mut pair.quads, &pair.seals), [errors; 2], Place::Kept);

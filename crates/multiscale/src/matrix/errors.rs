@@ -136,20 +136,14 @@ pub(super) fn scaled_norm(columns: &[[f64; PANEL]], scale: impl Fn(usize, usize)
                     squares[lane] += (lanes[lane] * scale(column, lane)).powi(2);
                 }
             }
-            total(squares).sqrt()
+            // Or the compiler would take two lanes at a time, as the last sums do.
+            let mut squares = std::hint::black_box(squares);
+            for half in [8, 4, 2, 1] {
+                (0..half).for_each(|lane| squares[lane] += squares[lane + half]);
+            }
+            squares[0].sqrt()
         },
     )
-}
-
-/// The sum of some lanes.
-#[inline(always)]
-pub(super) fn total(lanes: [f64; PANEL]) -> f64 {
-    // Or the compiler would take two lanes at a time in making them, as the last sums do.
-    let mut lanes = std::hint::black_box(lanes);
-    for half in [8, 4, 2, 1] {
-        (0..half).for_each(|lane| lanes[lane] += lanes[lane + half]);
-    }
-    lanes[0]
 }
 
 #[cfg(test)]

@@ -3,8 +3,7 @@
 use std::cell::RefCell;
 
 use bytemuck::Zeroable;
-use geometry::SIBLINGS;
-use tile::{BLOCK_QUADS, BlockSquares, Fingerprint, PANEL, Quad, Summed};
+use tile::{BLOCK_QUADS, BlockSquares, Fingerprint, Quad};
 
 use super::pair::Pair;
 
@@ -15,8 +14,7 @@ pub(super) struct Scratch {
     pub squares: BlockSquares,
     pub quads: [Quad; BLOCK_QUADS],
     pub seals: [Fingerprint; BLOCK_QUADS],
-    pub pairs: [Pair; PANEL],
-    pub summed: [Summed; SIBLINGS],
+    pub pair: Pair,
 }
 
 thread_local! {

@@ -9,7 +9,6 @@
 mod amx;
 mod block;
 pub(crate) mod bordered;
-pub(crate) mod chebyshev;
 pub(crate) mod convert;
 pub(crate) mod convolution;
 pub(crate) mod expansion;
@@ -27,7 +26,6 @@ pub(crate) mod quads;
 pub(crate) mod radial;
 pub(crate) mod ragged;
 mod real;
-pub(crate) mod review;
 pub(crate) mod rounded_once;
 mod rows;
 mod simd;
