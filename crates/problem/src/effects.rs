@@ -1,29 +1,11 @@
 //! The vectors of a problem's random effects: the indicators of its levels, and the loadings on its knots.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use covariance::{Design, MAX_KNOTS, MAX_LEVELS, MeanError, check_knots};
 use geometry::stored::{CHUNK, Form, Life, Survey};
-use geometry::{Knot, MarkedSites, Marks, Numbering, Paged, knots_among};
+use geometry::{Knot, MarkedSites, Numbering, Paged, knots_among};
 use serde::{Deserialize, Serialize};
-use tile::Intact;
-
-use crate::problem::{Cached, Problem};
-
-/// A design with random effects, and what it was made from.
-struct WithEffects {
-    plain: Arc<Design>,
-    marks: Marks,
-    has_levels: bool,
-    design: Result<Arc<Design>, MeanError>,
-}
-
-impl Cached for WithEffects {
-    fn heap_bytes(&self) -> usize {
-        self.design.iter().flat_map(|design| design.vectors()).map(Paged::heap_bytes).sum()
-    }
-}
 
 /// The random effects of some rows, which are known to be few enough.
 pub(crate) struct Counted {
@@ -40,6 +22,11 @@ enum Rows {
 }
 
 impl Counted {
+    pub fn of_rows(rows: MarkedSites, has_levels: bool) -> Result<Self, MeanError> {
+        let levels = if has_levels { rows.levels() } else { Numbering::default() };
+        Self::new((levels.count, levels.of_row.into()), rows.knots(MAX_KNOTS), Rows::Here(rows.into()))
+    }
+
     pub fn of_stored(form: &Form, has_levels: bool) -> Result<Self, MeanError> {
         let has_slopes = !form.store.recipe.marks.slopes.is_empty();
         let of_row = form.along_rows(|rows| rows.labels()[1].take().unwrap_or_default());
@@ -52,6 +39,11 @@ impl Counted {
             ..=MAX_LEVELS => Ok(Self { levels, of_row, knots: check_knots(knots, levels)?, rows }),
             _ => Err(MeanError::TooManyLevels(levels)),
         }
+    }
+
+    /// How many levels and knots they are.
+    pub fn vectors(&self) -> usize {
+        self.levels + self.knots.len()
     }
 
     pub fn added_to(self, plain: Design) -> Design {
@@ -94,58 +86,5 @@ impl Survey for AllKnots {
 
     fn total(&self, _: &Form, parts: Vec<Vec<Knot>>) -> Vec<Knot> {
         knots_among(parts.into_iter().flatten(), MAX_KNOTS)
-    }
-}
-
-impl Problem {
-    /// How many levels its rows have under these marks.
-    pub fn count_levels(&self, marks: &Marks) -> Result<usize, MeanError> {
-        match self.stored() {
-            Some(stored) => Ok(stored.form.effects),
-            None => Ok(self.with_loadings(marks)?.levels().count),
-        }
-    }
-
-    /// How many vectors the random effects take under these marks, with or without the levels' indicators. Fails if they are too many.
-    pub fn count_effects(&self, marks: &Marks, has_levels: bool) -> Result<usize, MeanError> {
-        self.effects(marks, has_levels).map(|it| it.levels + it.knots.len())
-    }
-
-    /// A `plain` design with those vectors.
-    pub fn with_effects(
-        &self,
-        plain: Arc<Design>,
-        marks: &Marks,
-        has_levels: bool,
-    ) -> Result<Arc<Design>, MeanError> {
-        let make = || {
-            let design = self.effects(marks, has_levels)?.added_to(Design::clone(&plain));
-            // The copy has a new seal, which would hide damage to the original. So that takes its place, to be found out.
-            Ok(if plain.is_intact() { Arc::new(design) } else { plain.clone() })
-        };
-        let will_do = |kept: &WithEffects| {
-            Arc::ptr_eq(&kept.plain, &plain)
-                && (&kept.marks, kept.has_levels) == (marks, has_levels)
-                && kept.design.is_ok()
-        };
-        let made = || WithEffects { plain: plain.clone(), marks: marks.clone(), has_levels, design: make() };
-        self.cached(will_do, made).design.clone()
-    }
-
-    fn with_loadings(&self, marks: &Marks) -> Result<MarkedSites, MeanError> {
-        Ok(MarkedSites::read(
-            self.dataset(),
-            &Marks { noise: None, scale: Vec::new(), ..marks.clone() },
-            false,
-        )?)
-    }
-
-    fn effects(&self, marks: &Marks, has_levels: bool) -> Result<Counted, MeanError> {
-        if let Some(stored) = self.stored() {
-            return Counted::of_stored(&stored.form, has_levels);
-        }
-        let rows = self.with_loadings(marks)?;
-        let levels = if has_levels { rows.levels() } else { Numbering::default() };
-        Counted::new((levels.count, levels.of_row.into()), rows.knots(MAX_KNOTS), Rows::Here(rows.into()))
     }
 }

@@ -27,6 +27,7 @@ mod stored;
 pub mod summaries;
 mod targets;
 pub mod transformed;
+mod with_effects;
 
 pub use self::problem::{Cached, Curve, Ordered, Problem, Source};
 pub use self::scale::Localized;
