@@ -180,10 +180,10 @@ pub fn errand(threads: usize, parameters: usize) -> u64 {
 /// A [`check`], and the search for a starting point, which also orders and places the sites.
 fn search(n: usize, options: &api::Optimize, threads: usize) -> u64 {
     let (terms, marks) = (searched_terms(options), &options.marks());
-    let levels = match options.model().is_ok_and(|model| model.effect_variance().is_some()) {
-        true => n,
-        false if options.effects == Some(api::Effects::Automatic) => n.min(FEW_LEVELS),
-        false => 0,
+    let levels = match options.model().ok().filter(|model| model.effect_variance().is_some()) {
+        Some(model) if model.has_indicators() => n,
+        None if options.effects != Some(api::Effects::Automatic) => 0,
+        _ => n.min(FEW_LEVELS),
     };
     // A row has nine knots for each slope.
     let knots = 9 * n * marks.slopes.len();
