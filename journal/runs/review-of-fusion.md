@@ -10,7 +10,8 @@ It was made by someone who had written none of that, with dense algebra that sha
 | A start with every parameter skipped the survey, for no gain that could be measured. In three tries it did not end on a lower peak, but nothing prevented that. | [Removed](../decisions/fusion.md#a-start-in-place-of-the-survey). |
 | A fit with slopes that was `too_large` advised `effects`, which it lacked. | It names `knots`. |
 | The stored form's test had been widened from 5% to 20% for every parameter of a model with slopes. | That was justified: the two gaps of over 5%, in a slope's variance and in a range, are at most 1.1 times the deviation that the answers report. The limit is now two deviations, 11 to 16%. |
-| Several modules of `covariance` imported each other. | A model's methods are in `model/`. |
+| A fit of `network` reserved 120 MiB more for its start, for indicators that it never has. Small nodes refused it. | It reserves what it did. |
+| Modules of `covariance` and of `problem` imported each other. | The methods of a model and of a problem lie above what they use. |
 
 ## Held
 
@@ -23,6 +24,7 @@ It was made by someone who had written none of that, with dense algebra that sha
 ## Open
 
 - A fit whose knots do not fit in memory is refused only after its survey: 90 core-seconds at 961 knots and 20,000 rows.
+- Any other fit that names its effects reserves those 120 MiB too, however few its levels are, since they are not yet counted.
 - With a column of about 1e22, the least variance of Lemma 30 is no longer negligible. A test of `slope_variance=0` is then refused, and a fit that should end there says that it has not converged.
 
 Not tried: lost nodes under these models, slopes on the sphere beyond the existing tests, and the next hour's solve at 800,000 sites.
