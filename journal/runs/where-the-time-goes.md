@@ -68,3 +68,7 @@ Every later point was slower when shared. A task cannot be interrupted, so each 
 whole-program optimization gained 1 to 3%, thin 0%, one unit of code for each crate 0 to 3%, and `target-cpu=x86-64-v3` 0 to 2%. The hot loops already choose their instructions as they run. None is worth its time in the build.
 
 An attempt to overlap gangs at full size, by two clusters on the same machines, found [a bug](../bugs/voters-drown-in-retries.md) instead.
+
+## After lasting weights, couplings and the new shares
+
+**The questions.** What do they give together at full size, against 2bd36ceb on the same machines? What does a lost rack cost? And do two clusters on the same machines now elect their leaders?
