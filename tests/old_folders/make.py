@@ -96,6 +96,17 @@ def richer_work(cluster, answers):
     return anchored
 
 
+def varying_work(cluster, answers):
+    """Fits whose scale, or whose slope, varies over the map."""
+    rows = sites(80, 7).decode().splitlines()[1:]
+    heights = "x,y,value,height\n" + "".join(f"{row},{nth % 9 / 8}\n" for nth, row in enumerate(rows))
+    dataset = cluster.upload(heights.encode())
+    for fields in {"scale": ["height"]}, {"slopes": ["height"], "knots": 0.5}:
+        fit = cluster.new_fit(dataset, optimize=fields | {"fixed": {"smoothness": 0.5}})
+        wait_until(lambda fit=fit: cluster.request("GET", f"/v1/fits/{fit}")["state"] == "done", "the optimizer")
+        answers["ended"].append(fit)
+
+
 def work_in_parts(cluster, answers):
     """A panel in three parts with a network model, and an upload that lacks its second part."""
     draw, note = random.Random(6), ",".join(["-" * 4000] * 3)
@@ -135,6 +146,7 @@ def make(cluster):
     finished_work(cluster, "bob", 2, answers)
     work_in_parts(cluster, answers)
     anchored = richer_work(cluster, answers)
+    varying_work(cluster, answers)
     near = near_points(cluster, large)
 
     answers["backed_up_busy"] = cluster.new_fit(large)
