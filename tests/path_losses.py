@@ -255,7 +255,7 @@ class Scene(large_losses.Scene):
         for node in self.nodes:
             self.cluster.kill(node)
         for name, some in itertools.groupby(sorted(self.answers, key=lambda it: it[0].name), lambda it: it[0].name):
-            saved, errors = [it for it in some if it[2]["state"] == "saved"], [0.0]
+            saved, errors = [it for it in some if it[2]["state"] == "saved"], []
             for analyst, path, answer in saved if name != "local" else []:
                 errors.append(abs(answer["loglik"] / analyst.case.loglik(**answer["parameters"]) - 1))
                 self.require(
@@ -263,7 +263,8 @@ class Scene(large_losses.Scene):
                 )
             reports = [answer["report"] for _, _, answer in saved]
             lost, widths = sum(it["nodes_lost"] > 0 for it in reports), sorted({it["nodes"] for it in reports})
-            print(f"{name}: {len(saved)} saved on gangs of {widths}, {lost} met a loss; off by {max(errors):.1e}")
+            worst = f"off by {max(errors):.1e}" if errors else "no exact value"
+            print(f"{name}: {len(saved)} saved on gangs of {widths}, {lost} met a loss; {worst}")
         print(f"{len(self.faults)} faults; {json.dumps(self.tally)}")
 
     def shuffled(self, some):
