@@ -23,4 +23,6 @@ Each point went to the new program and to 49cfcac6. The machine was crowded.
 | Lines, strips, lattices, poles, the date line, and units from 1e-48 to 1e48, at 20,000 sites | 24 layouts, with several seeds | None gave way, and the two programs agreed within their bounds. |
 | Bits 22 to 55 flipped in two nodes, at later points of 24,000 sites | 192 flips in 48 points | 20 points were tried again, and none left its bound. |
 
-**Not tried:** planted faults in the factors of a series, losses of nodes, AVX2, and exact values above 48,000 sites.
+With exact witnesses again, 120 more points on rings had a worst error of 0.40 of its bound, and the same 4 gave way in both programs. 26 of them ran with AVX2. Another 32 flips in 8 points did no harm.
+
+**Not tried:** planted faults in the factors of a series, losses of nodes, and exact values above 48,000 sites.
