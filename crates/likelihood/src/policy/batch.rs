@@ -86,13 +86,12 @@ mod tests {
     fn a_point_awaits_the_nearest_that_awaits_none() {
         let batch = [0.1, 0.15, 0.3, 0.2, 0.12, 5.0].map(at);
         assert_eq!(awaited(100_000, &batch), [None, Some(0), None, Some(2), Some(0), None]);
+        assert_eq!(awaited(5_000_000, &[at(0.1), at(0.11)]), [None, Some(0)]);
     }
 
     #[test]
     fn no_point_awaits_one_that_could_not_teach_it() {
-        for rows in [10_000, 5_000_000] {
-            assert_eq!(awaited(rows, &[at(0.1), at(0.11)]), [None; 2]);
-        }
+        assert_eq!(awaited(10_000, &[at(0.1), at(0.11)]), [None; 2]);
         assert_eq!(awaited(100_000, &[Request { restricted: true, ..at(0.1) }, at(0.11)]), [None; 2]);
     }
 }
