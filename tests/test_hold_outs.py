@@ -34,7 +34,7 @@ def test_a_far_covariate_continues_what_nearer_ones_give(cluster, name, whole_si
 
     near = [-20, 0, 20]
     means, variances = zip(*map(at, near), strict=True)
-    for far in 1e3, 1e4, 1e5 if whole_sites else 1e7, 1e9:
+    for far in 1e3, 1e4, *([1e5] if whole_sites else [3e6, 1e7]), 1e9:
         mean, variance = at(far)
         assert variance == pytest.approx(np.polyval(np.polyfit(near, variances, 2), far), rel=0.01), far
         assert abs(mean - np.polyval(np.polyfit(near, means, 1), far)) < 0.01 * variance**0.5, far

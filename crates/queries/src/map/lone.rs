@@ -22,11 +22,15 @@ const MOST_WORK: usize = 200_000_000;
 /// Beside a variance of so many sills, the field moves a mean by about a thousandth of a standard error.
 const HUGE: f64 = 1e6;
 
+/// Whether a left-out row's `variance` is huge, and rounding has left its `error` beyond the tolerance.
+pub(super) fn is_huge_and_loose(mapping: &Mapping, variance: f64, error: f64) -> bool {
+    variance > HUGE * mapping.sill() * mapping.setup.unit().powi(2) && error > TOLERANCE * (variance - error)
+}
+
 /// The rows that may be lone, by their `results`: first those with no variance, and then those with a huge and loose one.
 fn candidates(mapping: &Mapping, results: &[f64]) -> Vec<usize> {
     let all = || results.chunks(mapping.columns()).take(mapping.results());
-    let huge = HUGE * mapping.sill() * mapping.setup.unit().powi(2);
-    let is_loose = |variance: f64, error: f64| variance > huge && error > TOLERANCE * (variance - error);
+    let is_loose = |variance, error| is_huge_and_loose(mapping, variance, error);
     let rows =
         all().positions(|row| row[1].is_infinite()).chain(all().positions(|row| is_loose(row[1], row[3])));
     // The leverages add up to the number of terms, so no more rows than that are lone.

@@ -370,7 +370,11 @@ impl Mapping {
             let estimate = lone.and_then(|it| it.estimate(checked.residual.quadratic.hi));
             let of_lone =
                 estimate.zip(lone).map(|(it, lone)| crate::scale::times(self.row_of(Some(it)), lone.scale));
-            let [mean, variance, mean_error, variance_error] = of_lone.unwrap_or(*row.first_chunk()?);
+            // A row that is all but undetermined is given up too, so that a hold-out predicts it.
+            let is_given_up =
+                has_design && self.whole_sites.is_none() && lone::is_huge_and_loose(self, row[1], row[3]);
+            let own = if is_given_up { UNDETERMINED } else { *row.first_chunk()? };
+            let [mean, variance, mean_error, variance_error] = of_lone.unwrap_or(own);
             if !(mean + mean_error + variance_error).is_finite() || variance.is_nan() {
                 return None;
             }
