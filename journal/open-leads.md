@@ -29,4 +29,3 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A recovery by format 22 that names a voter of 2bd36ceb, against the manual, has no quorum until that voter is upgraded, and nothing names the cause. Nothing is lost | [seen in three runs of three](runs/review-of-the-simulator.md) |
 | Two points with no nugget, on rings of 33,000 and 38,000 sites, gave way to the whole factor. With 2bd36ceb the same points took as many attempts | [seen](runs/review-of-the-numerics.md) |
 | A fit of 219 rows with next to no field converged 0.013 below another peak, as it does with 2bd36ceb (`python -m audit --seed 139631 --minutes 2 --nodes 5`) | [seen](runs/promises-with-steady-gangs.md#repeated-after-the-fixes) |
-| A member's measured rate counts borrowed tasks as its own, and lent ones not at all, so shares cannot relieve a member that has too much that cannot be lent | [reading](runs/forty-two-machines.md) |

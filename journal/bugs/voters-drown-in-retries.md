@@ -24,3 +24,6 @@ A voter's machine had no idle time: 57% went to the kernel and its tunnel, 33% t
 - The leader does not probe for lateness while over 64 members, and over a third, are late. It never moved work in that state anyway. A connection that ends is still probed.
 
 **It costs** up to 2 s more for a member without a vote to find the leader after a long outage.
+
+**It is only eased.** The same two clusters, at 0df881fa, lost several leaders each, and had all 499 members only after 80 and 90 s. That is one run. The voters' machines were still idle for only a seventh of the time.
+A member's calls should probably be paced by the size of its cluster, which it does not know. The change to the leader's probes has no test.

@@ -1,6 +1,6 @@
 # Where the main job's time goes on 499 machines
 
-> At 49cfcac6 a point waits 4.8 s, eight times the hardware's limit. Half of that is tasks, and a third is waiting at three barriers.
+> A point waits 3.6 s at 0df881fa, six times the hardware's limit, where 2bd36ceb waits 6.6. Half of that is tasks, and a quarter is waiting at three barriers.
 
 **The question.** What does the program give at full size, and what do its machines do meanwhile? One machine has no tunnels, no stalls and no slow members, and 42 have no crowded leader.
 
@@ -72,3 +72,42 @@ An attempt to overlap gangs at full size, by two clusters on the same machines, 
 ## After lasting weights, couplings and the new shares
 
 **The questions.** What do they give together at full size, against 2bd36ceb on the same machines? What does a lost rack cost? And do two clusters on the same machines now elect their leaders?
+
+A `quick` build of 0df881fa ran first, and then a release build of 2bd36ceb, **once each,** on one new set of the same kind of machines. The window is from 60 to 205 s.
+0df881fa still had the rough witnesses, which were [taken out afterwards](rough-witnesses-and-couplings.md) and had saved about 3% of a point on one node.
+Neither had a failure or a second attempt. The 332 points that both reached agree to 0.16 of their bounds.
+
+| A cell is 2bd36ceb, then 0df881fa | An hour | Wait: mean, s | median | the longest |
+|---|---|---|---|---|
+| `cities` | 2,630, 4,720 | 5.5, 3.1 | 4.9, 2.8 | 15.8, 9.0 |
+| `medium` | 1,170, 2,310 | 6.4, 3.1 | 5.4, 2.9 | 17.0, 6.8 |
+| rings | 1,140, 1,940 | 6.3, 3.7 | 5.9, 3.3 | 13.8, 7.0 |
+| the sphere | 840, 1,760 | 9.0, 4.1 | 7.5, 3.8 | 20.5, 10.3 |
+| `strong` | 820, 1,390 | 8.3, 5.2 | 7.4, 4.5 | 18.8, 10.5 |
+| **all** | **6,600, 12,100** | **6.6, 3.6** | 6.0, 3.2 | 20.5, 10.5 |
+
+**That is 1.8 times, where the aim was 2.1 times and 25,000 an hour.** The slowest 1% waited 17.8 and 9.2 s. The wait is six times the limit of 0.6 s.
+The ratio flatters: the quicker program is further along its paths within the window, where points are cheaper, and the hosts' other guests may have changed between the runs.
+On other machines 2bd36ceb once gave 11,800, with 61 core-seconds of tasks for a point. Here it needed 111, and 0df881fa needed 76.
+
+The twelve first points took 18 to 39 s, and then 14 to 18 s, but for one of 30 s on a gang of only 27. These are 64 traces of 0df881fa:
+
+| Phase | Half had ended | 90% | The last | A node's tasks | Its wait before them | The last tenth's work, over the mean |
+|---|---|---|---|---|---|---|
+| basis | 0.36 | 0.41 | 0.49 | 0.07 | 0.02 | 1.02 |
+| regressions | 1.55 | 1.69 | 1.81 | 1.34 | 0.05 | 1.11 |
+| probes | 1.85 | 1.86 | 1.89 | 0.05 | 0.32 | 1.12 |
+| packages | 2.34 | 2.39 | 2.47 | 0.15 | 0.10 | 1.04 |
+| products | 2.80 | 2.95 | 3.13 | 0.69 | 0.03 | 1.26 |
+| the check and the ending | 3.28 | 3.29 | 3.31 | 0.09 | 0.38 | 1.00 |
+
+A core was 53% computing, 27% waiting, 13% sending, 7% taken by the hypervisor and 0% on disk. The leader's machine was idle for 38% of the time.
+The last nodes of the products have a quarter more time in them: [whichever machine is slow just then](../decisions/idle-time.md#what-is-left).
+
+**A rack of 32 with the leader** was cut off from 0df881fa at about 220 s, for good. The points that it met took **11 to 24 s,** against an aim of 12. The next minute had 9,800 an hour, which is 78% of the minute before. Nothing failed.
+
+## What stands in the way
+
+- **Tasks alone take 76 core-seconds,** or 1.8 s on a perfectly busy gang. That caps these machines at 24,000 an hour. The regressions are over half of it, and the products a quarter. Each kernel that was tuned gained about a tenth.
+  The largest step left is [equal boxes across spans](../decisions/couplings.md) in the far field, which needs another graph.
+- **Three barriers remain,** and each waits for a stall that no share can foresee. A product is too dear to lend.
