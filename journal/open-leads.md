@@ -10,6 +10,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
 | Under a quadratic trend, three faulty sensors of 24 can get sound ones flagged | [measured](bugs/faulty-mountain-station.md) |
 | R withholds the p-value of stations under `network` even if the static and the effects' variances are fixed at 0 | seen |
+| A smooth field on roads takes twice as long as with 2bd36ceb over three points, and 1.7 times the memory, since a series drops degrees on top of its tolerance | [measured](runs/later-paths-against-2bd36ceb.md#the-roads) |
 | `plan` accepts over 100 million sites, though uploads stop there | seen once |
 | `restore b --dir b` writes into the backup | seen once |
 | After refusing 99 million rows, a node worked for 14 s more | seen once |
