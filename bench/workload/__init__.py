@@ -4,6 +4,7 @@ A case depends only on its name and its size:
 
     drawn-SEED-INDEX   the layout goes round with INDEX; the model and the units are drawn
     noisy-SEED-INDEX   the same with a further error in each row, whose variance is known
+    alike-SEED-LAYOUT  that layout under the model of `medium`, so that layouts can be compared
     medium, slab, ...  the cases in NAMED; medium-SEED draws one afresh
     co2_airs, ...      the real data in `harness.REAL`, centred; a size takes the first rows
 """
@@ -161,7 +162,11 @@ def make(name, sites):
             return simulated(name, stem, layout(sites, rng), False, model, rng)
         case ["drawn", seed, index]:
             return drawn(int(seed), int(index), sites)
-    raise SystemExit(f"no case is called {name}; there are drawn-SEED-INDEX, noisy-SEED-INDEX, {', '.join([*NAMED, *REAL])}")
+        case ["alike", seed, kind] if layout := {it.__name__: it for it in LAYOUTS}.get(kind):
+            rng, geographic = np.random.default_rng(int(seed)), layout is layouts.sphere
+            coordinates, (variance, reach, *rest) = layout(sites, rng), MEDIUM
+            return simulated(name, kind, coordinates, geographic, (variance, reach * extent(coordinates, geographic), *rest), rng)
+    raise SystemExit(f"no case is called {name}; there are drawn-SEED-INDEX, noisy-SEED-INDEX, alike-SEED-LAYOUT, {', '.join([*NAMED, *REAL])}")
 
 
 def load(name, sites, cache, data=None):
