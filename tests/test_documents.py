@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).parents[1]
-KINDS = "*.md", "docs/*.md", "clients/*/*.md", "tests/*/*.md", "journal/**/*.md"
+KINDS = "*.md", "docs/**/*.md", "clients/*/*.md", "tests/*.md", "tests/*/*.md", "journal/**/*.md"
 PAGES = [page for kind in KINDS for page in ROOT.glob(kind)]
 
 

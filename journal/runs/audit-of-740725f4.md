@@ -2,7 +2,7 @@
 
 > Four runs under faults, and a verdict on each promise.
 
-Someone who wrote none of the program held commit 740725f4 against [its 87 promises](../../docs/promise-list.md): **34 are broken and 53 kept.** That list has a verdict for each.
+Someone who wrote none of the program held commit 740725f4 against [its 87 promises](../../tests/promise-list.md): **34 are broken and 53 kept.** That list has a verdict for each.
 A promise with an open bug is broken, however rare the bug. *Kept* means only that nothing tried broke it.
 
 Four runs put a cluster under load while its nodes failed. **None lost a saved result or gave a wrong answer.** The bugs below came from other searches, and from cases written for them.

@@ -3,7 +3,7 @@
 > The runs of earlier audits, and what they found.
 
 The newest comes first. Each is true of the commits that it names, and much that it calls open or uncovered has changed since. That of 740725f4 has [its own page](audit-of-740725f4.md).
-All but the first thirteen were made before [the list of promises](../../docs/promise-list.md) was drawn up.
+All but the first thirteen were made before [the list of promises](../../tests/promise-list.md) was drawn up.
 
 ## With kept variances, screening and batches
 
@@ -235,7 +235,7 @@ systemd itself, Slurm and Kubernetes; Python, R and rasters.
 
 ## At 88c540f8
 
-Someone who wrote none of the program held commit 88c540f8 against [the 87 promises](../../docs/promise-list.md): **34 were broken and 53 kept.** No run lost a saved result or gave a wrong answer.
+Someone who wrote none of the program held commit 88c540f8 against [the 87 promises](../../tests/promise-list.md): **34 were broken and 53 kept.** No run lost a saved result or gave a wrong answer.
 Since 1f16711, P31 and P43 had become kept. The verdicts of P10, P11, P16, P37, P71 and P74 were carried over.
 
 Other testers had found bugs that were not yet known issues. [The next audit](audit-of-740725f4.md#what-the-last-audit-listed-as-new) lists them.
@@ -262,7 +262,7 @@ Each seed was drawn at random and run once, on 12 cores of a machine with a load
 
 ## At 1f16711
 
-Someone who wrote none of the program held commit 1f16711 against [the 87 promises](../../docs/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
+Someone who wrote none of the program held commit 1f16711 against [the 87 promises](../../tests/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
 The broken rows were P6, P9, P11, P12, P15, P16, P19, P21 to P24, P31, P37, P39, P40, P42 to P48, P51, P53, P54, P57, P58, P62, P66, P67, P69, P74, P75, P80, P83 and P84.
 
 Other testers had found bugs that were not yet known issues. By 88c540f8 each was mended or a known issue.
@@ -291,7 +291,7 @@ Each seed was drawn at random and run once, on 12 cores of a machine with a load
 
 ## At d533f34
 
-Someone who wrote none of the program held commit d533f34 against [the 87 promises](../../docs/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
+Someone who wrote none of the program held commit d533f34 against [the 87 promises](../../tests/promise-list.md): **36 were broken and 51 kept.** No run lost a saved result or gave a wrong answer.
 The broken rows were P5, P6, P9, P11, P12, P15 to P17, P19, P21 to P24, P31, P37, P39, P40, P42 to P48, P53, P54, P57, P58, P62, P67, P69, P74, P75, P80, P83 and P84.
 
 All 22 open cases showed their bugs. Eleven more kinds of bug were not yet known issues: a mirrored map, misread cells of rasters, Parquet's durations, `scale()`, a lost coordinate system, a pause that was charged to a quota,
@@ -320,7 +320,7 @@ A tile of the factor may be kept in single, and a reader's half is then rounded 
 
 ## At 88ac407
 
-Someone who wrote none of the program held commit 88ac407 against [the 87 promises](../../docs/promise-list.md): **30 are broken, 54 kept and 3 not checked.**
+Someone who wrote none of the program held commit 88ac407 against [the 87 promises](../../tests/promise-list.md): **30 are broken, 54 kept and 3 not checked.**
 In the runs, every node was its own process, with its own network namespace and disk.
 [The checker](../../tests/checker/README.md) and [the audit](../../tests/audit/README.md) recorded what clients sent and got back while nodes failed, and judged the record.
 

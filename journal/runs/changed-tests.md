@@ -50,7 +50,7 @@ Axes in km without a system are ambiguous. R's columns of the class `units` most
 
 ## Promises that got weaker
 
-No promise in [the list](../../docs/promise-list.md) has been reworded since it was added. These are from `promises.md`, `api.md` and the README. *Tried* means on both programs.
+No promise in [the list](../../tests/promise-list.md) has been reworded since it was added. These are from `promises.md`, `api.md` and the README. *Tried* means on both programs.
 
 | Now | Were the old words true? | Is the program worse? |
 |---|---|---|

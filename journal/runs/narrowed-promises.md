@@ -11,7 +11,7 @@ A review of 555d46dc listed 26 places where the manual promised less than ff42fc
 | Another cluster's folder at a voter's address kept a stopped cluster down | Restored | [small-clusters](../decisions/small-clusters.md) |
 | Deleting a dataset left its maps' variances | Restored | P51 |
 | That nodes listen on loopback, and refuse to advertise it, had left the manual | Restored; the program had not changed | [operations](../../docs/operations.md) |
-| The list no longer held the brief's promises, nor the README its departure from the brief | Restored. Verdicts stay in the journal, since they are true of one commit | [the list](../../docs/promise-list.md) |
+| The list no longer held the brief's promises, nor the README its departure from the brief | Restored. Verdicts stay in the journal, since they are true of one commit | [the list](../../tests/promise-list.md) |
 | With more losses, an evaluation might never end | Mended in part by spares of tiles. Waiting for a quorum is deliberate: a refusal could not be recorded | [steady replacement](../bugs/steady-replacement.md) |
 | Rasters in memory, one's own terms and any names of coordinates were taken | Deliberate where the input could mean two things. Python again takes a raster whose file has the same numbers | [spatial](../../docs/spatial.md) |
 | After a recovery or a restore, all the new voters must be up | Deliberate. Naming two voters gives the old behaviour of a recovery | [operations](../../docs/operations.md#when-there-is-no-quorum) |
@@ -34,7 +34,7 @@ A review of 555d46dc listed 26 places where the manual promised less than ff42fc
 | 512 and 1,000 nodes were run only by earlier releases | Still so. No such cluster was at hand | P74 |
 | Uploads in one request are slower, and gangs idle more than the brief allows | Matters of speed, and still so | [performance](../../docs/performance.md) |
 
-Some rows stand for two of the review's places each. P and a number is a row of [the list](../../docs/promise-list.md).
+Some rows stand for two of the review's places each. P and a number is a row of [the list](../../tests/promise-list.md).
 
 ## A second reading, at f8a83122
 

@@ -45,7 +45,7 @@ Once, just after three cut links were healed, a point stood still for about seve
 
 ## Which promises were tried
 
-By the rows of [the list](../../docs/promise-list.md), which has 188.
+By the rows of [the list](../../tests/promise-list.md), which has 188.
 
 | | Rows |
 |---|---|

@@ -49,7 +49,7 @@ Both late points were of `spacetime`, whose tasks take 75 to 85 core-seconds on 
 
 ## Which promises were tried
 
-| | Rows of [the list](../../docs/promise-list.md) |
+| | Rows of [the list](../../tests/promise-list.md) |
 |---|---|
 | Held on 80,000 rows or more, under faults | P1 to P3, P5, P17, P18, P30, P31, P33, P37, P39, P45, P46, P54, P56, P143, P144, P147 to P149, and the log-likelihoods of P140 to P142 |
 | Held on small data, by the checker in the upgrades | the other rows that name one of its rules, as far as those faults reach |

@@ -2,7 +2,7 @@
 
 > The same, with most of the promises that it had not tried.
 
-By an independent tester (a model), in one hour on six shared cores. The rows are those of [the list](../../docs/promise-list.md) as they stood at 555d46dc, and B stands for the brief.
+By an independent tester (a model), in one hour on six shared cores. The rows are those of [the list](../../tests/promise-list.md) as they stood at 555d46dc, and B stands for the brief.
 *Held* means that nothing tried here broke the row, which is evidence and not proof, and covers only what the evidence names.
 Other testers broke further rows of this commit in the same hour, among them P97, P112, N58 and N60. Their finds are not counted here, and overrule a *held*.
 

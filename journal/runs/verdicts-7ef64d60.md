@@ -2,7 +2,7 @@
 
 > A record of requests under faults, held against each promise.
 
-By an independent tester (a model), on four cores of a shared machine. The rows are those of [the list](../../docs/promise-list.md), and B stands for the brief.
+By an independent tester (a model), on four cores of a shared machine. The rows are those of [the list](../../tests/promise-list.md), and B stands for the brief.
 *Held* means that nothing tried broke the row, which is evidence and not proof, and covers only what the evidence names.
 
 ## Method

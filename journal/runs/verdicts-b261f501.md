@@ -2,7 +2,7 @@
 
 > A record of requests under faults, held against the promises. One was broken, and holds since its fix.
 
-By a model, on six cores of a crowded machine (a load of 20 to 180 on 32 cores). The rows are those of [the list](../../docs/promise-list.md).
+By a model, on six cores of a crowded machine (a load of 20 to 180 on 32 cores). The rows are those of [the list](../../tests/promise-list.md).
 *Held* means that nothing tried broke the row, and covers only what the evidence names. No commit after b261f501 was tried.
 
 ## The runs

@@ -2,7 +2,7 @@
 
 > The same, for quotas, loans and shared files.
 
-By an independent tester (a model), on four cores. The rows are those of [the list](../../docs/promise-list.md) as they stood at 555d46dc, and B stands for the brief.
+By an independent tester (a model), on four cores. The rows are those of [the list](../../tests/promise-list.md) as they stood at 555d46dc, and B stands for the brief.
 *Held* means that nothing tried here broke the row, and covers only what the evidence names. Other testers' finds overrule it.
 **This check is far thinner than [that of 1503f7b6](verdicts-1503f7b6.md):** five minutes of load and no direct trials, since the program came late and the tester was interrupted.
 

@@ -1,6 +1,6 @@
 """Promises that the record of a load does not touch, each tried on a calm cluster of three. `python -m audit.corners SEED`
 
-Each function names its rows of docs/promise-list.md, and fails by an assertion.
+Each function names its rows of tests/promise-list.md, and fails by an assertion.
 """
 
 import collections
