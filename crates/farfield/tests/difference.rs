@@ -100,6 +100,27 @@ fn the_bound_holds_for_any_boxes_model_and_tolerance() {
     );
 }
 
+/// The probes get what the expansions leave of an answer's bound, so a series that overspends makes the check dearer.
+#[test]
+fn a_series_that_has_degrees_to_spare_keeps_to_its_tolerance() {
+    let mut closest = 0.0f64;
+    for seed in 0..200 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let site = |nth: usize| [(nth / PANEL * 6) as f64 + rng.random::<f64>(), rng.random(), 0.0];
+        let sites = Sites::from_points((0..2 * PANEL).map(site));
+        let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 10.0, 1.4, 0.0)));
+        let expander = Expander::new(covariance.clone(), covariance.accuracy(&sites), Surface::of(&sites));
+        let (expander, expansion) = (expander.unwrap(), Expansion::new(&sites, [PANEL].into_iter()));
+        let [a, b] = [0, 1].map(|cell| moments(&expansion, &sites, cell));
+        let tolerance = 10f64.powf(rng.random_range(-9.0..-5.0));
+        let aim = Aim { wished: tolerance, needed: tolerance };
+        let plan = expander.plan(&expansion, [&a.cuboid, &b.cuboid], aim, MOST_ORDER).unwrap();
+        let bound = expander.expand(&expansion, &plan, [&a, &b], (&mut [Quad::default(); PANEL], !0));
+        closest = closest.max(bound / tolerance);
+    }
+    assert!((0.8..1.02).contains(&closest), "{closest}");
+}
+
 /// Two caps of sixteen sites, from metres to thousands of kilometres wide. Some lie on a pole, and some nearly opposite each other.
 fn two_caps(rng: &mut ChaCha8Rng) -> Sites {
     let (first, apart) =
