@@ -63,6 +63,21 @@ The point's own evaluation makes those attempts, so the fit shows no further poi
 The one danger is to save the answer at another point. The node therefore compares the last attempt's parameters with the request's.
 At 2,550 sites on a node of 256 MiB, a slope over 1e-8 is now within 1e-6 of that over 1e-4. The information was diagonal at first. [A review](../runs/review-of-differences.md) added its mixed terms, which makes 15 attempts for four parameters.
 
+Fixed steps failed in two ways, both seen at 2,550 sites on that node:
+
+| Point | At a30d9597 | Now |
+|---|---|---|
+| A smooth field with a nugget of 3e-6. Its step is 1e-5, since a variance counts as at least 1% of all | a slope of 3.10 for 7.59, with no sign. On a like field, L-BFGS-B reported success 0.33 below the peak | 7.55; the peak, within 2e-5 |
+| Values near 0.001, with a shift of 0.0001. A step of 0.001 leaves the domain | the near point itself was refused as `invalid_input`, since a refusal while preparing did not reach the fallback | answered, with a slope of -95.55 for -95.42 |
+
+| Option | Why not, or why |
+|---|---|
+| A thousandth of each value itself | A nugget of zero has no step, and a tiny one in a rough field measures only noise |
+| Only turn away from a refused point | It was built first. But a refusal often means a pole nearby, and a parabola beside that gives a wrong slope in place of a noisy one |
+| **Turn, and shorten each step over which the log-likelihood bends too much** | The second difference is known anyway. Points that stay are not evaluated again |
+
+A shortened step costs two more attempts, one for each other parameter, and the point itself again. After four such rounds, or with refusals on both sides, the point is answered without smoothing.
+
 ## The bounds
 
 They were the domain: up to 1e100, and down to a nugget of 0. With every parameter bounded, L-BFGS-B's first step goes to a corner. At an infinite value it takes a step of zero, and calls that convergence.

@@ -146,7 +146,7 @@ fn or_refuse<F: Future<Output = ()>>(
 
 /// Replaces an attempt, such as one that another build stored, by this build's first attempt at the same request.
 async fn start_afresh(node: &Node, run: &Run, afresh: Afresh) {
-    let reader = &Caller { owner: run.analyst.clone(), role: Role::Operator };
+    let (reader, afresh) = (&Caller { owner: run.analyst.clone(), role: Role::Operator }, &afresh);
     let price = move |run: Run| async move {
         let sites =
             OptionFuture::from(run.sites.map(|id| node.ledger.dataset(reader, id))).await.transpose()?;
@@ -160,7 +160,7 @@ async fn start_afresh(node: &Node, run: &Run, afresh: Afresh) {
         let ledger::Submission { attempt, demand, .. } =
             pricing::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
         let attempt = records::attempt(&attempt).expect("this build has just stored it");
-        let attempt = records::enclose(afresh.attempt(attempt));
+        let attempt = records::enclose(afresh.clone().attempt(attempt));
         let members = node.ledger.status(reader).await?.members;
         let memories = Vec::from_iter(members.iter().map(|member| member.profile.memory));
         Ok(ledger::Verdict::Again { attempt, demand: with_the_benefit_of_the_doubt(demand, &memories) })

@@ -98,6 +98,8 @@ async fn prepare_within(
     let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.width);
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
     let spares = Box::new(node.datasets.spare_draft());
+    // A refusal among differences may be of a point that nobody asked for, so it must not end the evaluation here.
+    let file = file.filter(|_| !attempt.takes_differences());
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (before, is_traced) = (thread_time(), attempt.request().trace);

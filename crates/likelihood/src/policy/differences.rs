@@ -3,6 +3,12 @@
 //! Two more points are evaluated along each parameter, one along each pair of them, and then the point itself. Each is an
 //! ordinary attempt, so none needs more memory than the point. The gradient has no bound, so it may only propose what
 //! something else checks.
+//!
+//! If one of the other points is refused, the steps turn to the opposite side. If the log-likelihood bends too much over a
+//! step for a parabola to follow it, as it does at a tiny nugget of a smooth field, that step is shortened.
+
+use std::iter::zip;
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use covariance::Model;
 use graph::Tally;
@@ -12,6 +18,13 @@ use tile::Intact;
 
 use super::{Answer, Attempt, Verdict};
 
+/// A step's *bend* is the second difference over it, as a share of the log-likelihood's size plus its quadratic form. This
+/// is about that of a thousandth of the variance, and a hundred times the most that an answer can be off by.
+const USUAL_BEND: f64 = 1e-6;
+/// A step that bends by more is shortened to that, at most so often.
+const MOST_BEND: f64 = 3e-5;
+const MOST_SHORTENINGS: u32 = 4;
+
 /// How far an evaluation has come with its differences.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Differences {
@@ -19,8 +32,9 @@ pub(crate) struct Differences {
     own: Attempt,
     /// For each parameter, its two changes.
     offsets: Vec<[f64; 2]>,
-    /// Those found so far, in the order of [`Self::models`].
-    logliks: Vec<f64>,
+    /// One for each of [`Self::models`], once it has been found.
+    logliks: Vec<Option<f64>>,
+    shortenings: u32,
 }
 
 impl Attempt {
@@ -33,9 +47,21 @@ impl Attempt {
             choices.into_iter().find(|offsets| offsets.iter().all(is_valid))
         };
         let Some(offsets) = steps.iter().enumerate().map(offsets_of).collect() else { return self };
-        let row = Differences { own: self, offsets, logliks: Vec::new() };
-        let is_valid = row.models().all(|model| model.validate().is_ok());
-        if is_valid { row.next_attempt() } else { row.own }
+        let row = Differences { own: self, offsets: Vec::new(), logliks: Vec::new(), shortenings: 0 };
+        row.with_offsets(offsets).map_or(row.own, Differences::next_attempt)
+    }
+
+    /// How its row goes on if it is at one of the other points, and that is refused: each parameter that it has moved takes
+    /// both its steps to the opposite side. Nothing if none of them has a side left.
+    pub fn with_differences_turned(&self) -> Option<Self> {
+        let row = self.progress.differences.as_deref()?;
+        let changes = zip(self.request.model.values(), row.own.request.model.values()).map(|(a, b)| a - b);
+        let turned = |(&[a, b], change): (&[f64; 2], f64)| match change != 0.0 && a == -b {
+            true => [1.0, 2.0].map(|steps| steps * a.copysign(-change)),
+            false => [a, b],
+        };
+        let next = row.with_offsets(zip(&row.offsets, changes).map(turned).collect())?.next_attempt();
+        Some(next.with(|it| it.progress.spent = self.progress.spent.clone()))
     }
 
     /// Whether it is one of such a row.
@@ -45,15 +71,12 @@ impl Attempt {
 
     /// What its `verdict` means for the row, if it is in one. All attempts so far have `spent` this.
     pub(crate) fn among_differences(&self, verdict: Verdict, spent: Tally) -> Verdict {
-        match (self.progress.differences.clone(), verdict) {
-            (Some(mut row), Verdict::Answer(answer)) if answer.is_intact() => {
-                if row.logliks.len() == row.models().count() {
-                    return Verdict::Answer(
-                        Answer { gradient: row.gradient(answer.loglik), ..answer }.sealed(),
-                    );
+        match (&self.progress.differences, verdict) {
+            (Some(row), Verdict::Answer(answer)) if answer.is_intact() => {
+                match row.after(answer.loglik, answer.quadratic) {
+                    Continue(next) => Verdict::Again(next.with(|it| it.progress.spent = spent)),
+                    Break(gradient) => Verdict::Answer(Answer { gradient, ..answer }.sealed()),
                 }
-                row.logliks.push(answer.loglik);
-                Verdict::Again(row.next_attempt().with(|it| it.progress.spent = spent))
             }
             (_, verdict) => verdict,
         }
@@ -75,12 +98,46 @@ impl Differences {
         (0..self.offsets.len()).flat_map(|i| (0..i).map(move |j| (i, j)))
     }
 
+    /// The same with other `offsets`, and with what is known of the points that stay. Nothing if they are no others, or lead
+    /// out of the domain.
+    fn with_offsets(&self, offsets: Vec<[f64; 2]>) -> Option<Self> {
+        let mut next = Self { offsets, ..self.clone() };
+        let known = |model: Model| self.logliks[self.models().position(|it| it == model)?];
+        next.logliks = next.models().map(known).collect();
+        (next.offsets != self.offsets && next.models().all(|it| it.validate().is_ok())).then_some(next)
+    }
+
+    /// The first of the other points that has yet to be evaluated.
+    fn wanted(&self) -> Option<usize> {
+        self.logliks.iter().position(Option::is_none)
+    }
+
     fn next_attempt(self) -> Attempt {
         let mut next = self.own.clone();
-        if let Some(model) = self.models().nth(self.logliks.len()) {
+        if let Some(model) = self.wanted().and_then(|nth| self.models().nth(nth)) {
             next.request.model = model;
         }
         next.with(|it| it.progress.differences = Some(self.into()))
+    }
+
+    /// What follows the answer at the point that it wanted. The gradient is empty if the steps stay too long.
+    fn after(&self, loglik: f64, quadratic: f64) -> ControlFlow<Gradient, Attempt> {
+        if let Some(nth) = self.wanted() {
+            let mut next = self.clone();
+            next.logliks[nth] = Some(loglik);
+            return Continue(next.next_attempt());
+        }
+        let gradient = self.gradient(loglik);
+        let shortened = |(place, offsets): (usize, &[f64; 2])| {
+            let bend = gradient.information[place][place].abs() * offsets[0].powi(2);
+            let bend = bend / (loglik.abs() + quadratic);
+            offsets.map(|it| if bend > MOST_BEND { it * (USUAL_BEND / bend).sqrt() } else { it })
+        };
+        match self.with_offsets(self.offsets.iter().enumerate().map(shortened).collect()) {
+            None => Break(gradient),
+            Some(_) if self.shortenings == MOST_SHORTENINGS => Break(Gradient::default()),
+            Some(next) => Continue(Self { shortenings: self.shortenings + 1, ..next }.next_attempt()),
+        }
     }
 
     /// That of the quadratic through all the points, with the point's `own` log-likelihood.
@@ -94,7 +151,8 @@ impl Differences {
             information: vec![vec![0.0; count]; count],
             ..Gradient::default()
         };
-        let (along, across) = self.logliks.split_at(2 * count);
+        let logliks = Vec::from_iter(self.logliks.iter().flatten().copied());
+        let (along, across) = logliks.split_at(2 * count);
         for (place, (&[a, b], logliks)) in self.offsets.iter().zip(along.chunks(2)).enumerate() {
             let secants = [(logliks[0] - own) / a, (logliks[1] - own) / b];
             let half_curvature = (secants[1] - secants[0]) / (b - a);
@@ -114,4 +172,72 @@ fn moved(model: &Model, place: usize, offset: f64) -> Model {
     let mut values = model.values().to_vec();
     values[place] += offset;
     model.with_values(&values)
+}
+
+#[cfg(test)]
+mod tests {
+    use problem::request::Request;
+    use tile::dot;
+
+    use super::*;
+
+    const POINT: [f64; 4] = [1.0, 0.2, 0.7, 0.1];
+    const STEP: f64 = 1e-4;
+    const SLOPES: [f64; 4] = [3.0, -20.0, 7.0, 50.0];
+
+    fn quadratic(change: &[f64]) -> f64 {
+        dot(&SLOPES, change) - 500.0 * change.iter().sum::<f64>().powi(2)
+    }
+
+    /// The gradient that a row finds. `loglik` takes the change from its point, and gives nothing where that is refused.
+    fn gradient(loglik: impl Fn(&[f64]) -> Option<f64>) -> Option<Gradient> {
+        let model = Model::matern(POINT[0], POINT[1], POINT[2], POINT[3]);
+        let mut attempt = Attempt::first(Request::at(model), 1000).with_differences(&[STEP; 4]);
+        let mut answered = Vec::new();
+        loop {
+            let change = Vec::from_iter(zip(attempt.request.model.values(), POINT).map(|(a, b)| a - b));
+            let Some(loglik) = loglik(&change) else {
+                attempt = attempt.with_differences_turned()?;
+                continue;
+            };
+            let is_own = change == [0.0; 4];
+            assert!(is_own || !answered.contains(&change), "a point is evaluated twice");
+            answered.push(change);
+            match attempt.progress.differences.expect("it is in a row").after(loglik, 1000.0) {
+                Continue(next) => attempt = next,
+                Break(gradient) => return is_own.then_some(gradient),
+            }
+        }
+    }
+
+    #[test]
+    fn differences_turn_away_from_a_wall_of_refusals() {
+        // The last wall is met only by a step along two parameters.
+        for (normal, gap) in [([0.0, 1.0, 1.0, -1.0], 0.1), ([-1.0, 0.3, 0.0, 0.0], 0.0), ([1.0; 4], 1.5)] {
+            let found = gradient(|change| (dot(&normal, change) <= gap * STEP).then(|| quadratic(change)));
+            let found = found.expect("one side is open");
+            assert!(zip(found.of_loglik(), SLOPES).all(|(a, b)| (a - b).abs() < 1e-8), "{normal:?}");
+            assert!(found.information.iter().flatten().all(|it| (it - 1000.0).abs() < 1e-3), "{normal:?}");
+        }
+    }
+
+    #[test]
+    fn differences_end_between_two_walls() {
+        assert!(gradient(|change| (change[1] == 0.0).then_some(0.0)).is_none());
+    }
+
+    #[test]
+    fn steps_shrink_beside_a_pole() {
+        for gap in [10.0 * STEP, STEP / 2.0, STEP / 1e4] {
+            let loglik = |change: &[f64]| (change[3] > -gap).then(|| -500.0 * (change[3] / gap).ln_1p());
+            let slope = gradient(loglik).expect("one side is open").of_loglik()[3];
+            assert!((slope * gap / 500.0 + 1.0).abs() < 1e-4, "{gap}: {slope}");
+        }
+    }
+
+    #[test]
+    fn a_jump_has_no_gradient() {
+        let found = gradient(|change| Some(if change[3] == 0.0 { 0.0 } else { 0.1 }));
+        assert!(found.expect("the point is answered").parameters.is_empty());
+    }
 }

@@ -28,9 +28,11 @@ use super::records::{self, Asked, Neighbours, Saved};
 const STEP: f64 = 1e-3;
 
 /// How a run starts again once a gradient that nobody asked for has failed it.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 pub enum Afresh {
     ByDifferences,
+    /// With this attempt, which takes the differences on the other side of one that was refused.
+    Turned(Box<Attempt>),
     AsAsked,
 }
 
@@ -38,7 +40,11 @@ impl Afresh {
     /// From the `first` attempt at the request.
     pub fn attempt(self, first: Attempt) -> Attempt {
         let steps = Vec::from_iter(choice::sizes(&first.request().model).map(|size| STEP * size));
-        if self == Self::ByDifferences { first.with_differences(&steps) } else { first }
+        match self {
+            Self::ByDifferences => first.with_differences(&steps),
+            Self::Turned(next) => *next,
+            Self::AsAsked => first,
+        }
     }
 }
 
@@ -122,7 +128,7 @@ pub async fn after_failed_gradient(
             is_refused(ledger, run.fit, demand, run.most_seconds).await?
         }
     };
-    Ok(has_failed.then_some(afresh))
+    Ok(has_failed.then(|| attempt.with_differences_turned().map_or(afresh, |it| Afresh::Turned(it.into()))))
 }
 
 async fn is_refused(
