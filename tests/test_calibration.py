@@ -59,6 +59,12 @@ def test_a_trial_and_its_reversal_do_not_keep_each_other_in_place(cluster):
     assert found["faulty_missed"] == found["sound_flagged"] == found["warned"] == 0, found
 
 
+def test_the_rows_beside_any_reversed_stretch_are_judged_by_themselves(cluster):
+    """Five rows were flagged at 0.7 standard errors. Six others, just under their limit, had no warning."""
+    assert totals(cluster, "sensors", "3_of_24_curved_by_40", [21096])["sound_flagged"] == 0
+    assert totals(cluster, "sensors", "1_above_a_hill_spacetime", [21084])["and_no_warning"] == 0
+
+
 @pytest.mark.parametrize(
     ("scene", "seed"),
     [("1_above_a_hill_spacetime", 12036), ("1_above_a_hill_spacetime", 12060), ("3_of_24_curved_by_40", 12077)],

@@ -148,3 +148,14 @@ With two mountains alone, all of 60 networks warn. In 60 panels of the `screenin
 **Left.** The two silent ones were not traced, nor the three new misses in the fifth row. The manual states the limit.
 
 **Tests.** `test_a_flag_that_the_data_leave_in_doubt_gets_a_warning`, and `numbers/a_sound_hill_is_flagged_where_the_model_lacks_a_drift`, where a warning no longer passes.
+
+## Any stretch that is reversed
+
+**Cause.** Both silent flags of the last section were [a shift and its reversal](#a-trial-and-its-reversal) again, though not of a trial. Seed 21084 flagged six rows at 5.7 exact standard errors, and seed 21096 five rows at 0.7.
+Nothing judged those rows, and the warning about drifts passes over rows that are within a longer fault.
+
+**Fix** (`without_reversed_stretch`). The rule for trials now holds for every stretch whose shift is given back. That stretch counts as withdrawn, so that it can return only twice.
+
+Neither seed now flags a sound sensor. On 100 fresh networks of each of those two scenes, from seed 47000, every count is as it was: 8 flag a sound sensor, each with a warning. So the fault is rare, and that study shows only that the fix does no harm.
+
+**Test.** `test_the_rows_beside_any_reversed_stretch_are_judged_by_themselves`.

@@ -205,7 +205,7 @@ impl Screening {
             if !chosen.is_empty() {
                 return self.without_crowd(&series, &chosen, (values, model), cost).or(Some(next));
             } else if let Some(next) = next
-                .without_reversed_trial(&series)
+                .without_reversed_stretch(&series)
                 .or_else(|| next.without_far_sensors(&evidence, (values, model), limit))
                 .or_else(|| next.without_wild_rows(&series, (values, model)))
             {
@@ -322,17 +322,19 @@ impl Screening {
         series.sensors.iter().enumerate().filter_map(reversal).collect()
     }
 
-    /// If a trial has been [reversed](Self::reversals): the state in which the rows on its other side are faults of their own.
-    /// Otherwise the trial and the reversal would each be judged with the other in place, and both would stay.
-    fn without_reversed_trial(&self, series: &Series) -> Option<Self> {
+    /// If a stretch's shift has been [reversed](Self::reversals), or otherwise given back: the state in which that is withdrawn,
+    /// and its sensor's faulty rows are faults of their own. Otherwise the two shifts would each be judged with the other in
+    /// place, and the rows that they flag would never be.
+    fn without_reversed_stretch(&self, series: &Series) -> Option<Self> {
         let shifted = Shifted::by(self.faults.iter(), series.rows.len());
         let is_reversed = |places: &&Range<usize>| {
-            self.tried.contains(places) && !shifted[(*places).clone()].iter().any(Shifted::is_faulty)
+            places.len() > 1 && !shifted[(*places).clone()].iter().any(Shifted::is_faulty)
         };
-        let trial = self.faults.iter().map(|fault| &fault.0).find(is_reversed)?;
-        let (own, mut next) = (&series.sensors[series.sensor_at(trial.start)], self.clone());
+        let stretch = self.faults.iter().map(|fault| &fault.0).find(is_reversed)?;
+        let (own, mut next) = (&series.sensors[series.sensor_at(stretch.start)], self.clone());
         next.faults.retain(|fault| !own.contains(&fault.0.start));
         next.faults.extend(shifts::faulty_runs(&shifted[own.clone()], own.start));
+        next.withdrawn.push(stretch.clone());
         Some(next)
     }
 
