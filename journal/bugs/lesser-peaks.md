@@ -37,3 +37,8 @@ times that, and a test as much again. A plain field takes no more exact evaluati
 They are now also laid round the guess (`a_short_time_range_hides_a_peak`). Cost: one more set of grids in such a survey.
 
 [Narrow peaks in the angle](narrow-peaks.md) need a search of their own.
+
+**A peak without a nugget.** A fit of 219 rows with next to no field converged at a smoothness of 10, with a third of its variance as noise. At the other end of that ridge, with a smoothness of 1.5 and no nugget, a peak is 0.013 higher.
+It lies between two rungs of the grid. The survey already climbed from the smoothest field, and on weak data of up to 320 rows it now also climbs from one that has taken over the nugget (`a_faint_field_hides_its_peak_without_a_nugget`).
+Finer grids were not tried, since every fit would pay for them. Of 400 fresh small tables, three in four of them faint, no fit moved by 0.003, and they took 114 core-seconds against 107, by a quick build against a release.
+Neither program was 0.003 below a dense grid on the first 200. So such a miss is rare, and the manual still does not promise the highest peak.

@@ -15,9 +15,11 @@ const RUNGS: (f64, f64) = (2.5, 16.0);
 pub(super) const SHAPES: [f64; 3] = [0.25, 0.55, 0.9];
 /// And one that is next to the end of its interval.
 const SMOOTHEST: f64 = 0.99;
+/// The nugget of a field that has next to none, as a share of its variance.
+const NOISELESS: f64 = 1e-3;
 /// A field's variance and the nugget, in units of the values' mean square.
 const SPLITS: [(f64, f64); 6] =
-    [(0.02, 0.98), (0.15, 0.85), (0.5, 0.5), (0.95, 0.05), (1.0, 1e-3), (10.0, 1e-4)];
+    [(0.02, 0.98), (0.15, 0.85), (0.5, 0.5), (0.95, 0.05), (1.0, NOISELESS), (10.0, 1e-4)];
 /// The shares of the nugget that one of two fields takes over, and the shares of the mean square that it adds instead.
 const SECOND_SPLITS: ([f64; 3], [f64; 3]) = ([0.05, 0.5, 0.95], [0.02, 0.2, 1.0]);
 
@@ -58,6 +60,15 @@ pub fn smoothest(base: Model, space: &dyn Freedom) -> Option<Model> {
     let (smooth, range) = (space.holding(&shaped(base, "", SMOOTHEST)), |it| reaching(it, "", 1.0).range());
     let is_smoother = range(smooth) < range(base);
     is_smoother.then(|| smooth.with("range", base.range() * range(smooth) / range(base)))
+}
+
+/// The model whose first field has taken over the nugget, with a middling shape and reaching as far. Nothing if it has next to
+/// no nugget as it is, or must keep it.
+pub fn noiseless(base: Model, space: &dyn Freedom) -> Option<Model> {
+    let (sill, range) = (base.variance() + base.nugget(), |it| reaching(it, "", 1.0).range());
+    let quiet = shaped(base, "", SHAPES[1]).with("variance", sill).with("nugget", NOISELESS * sill);
+    let quiet = space.holding(&quiet);
+    (quiet.nugget() < base.nugget()).then(|| quiet.with("range", base.range() * range(quiet) / range(base)))
 }
 
 /// For each field and each of a few shapes, a ladder of its ranges with a choice of variances.

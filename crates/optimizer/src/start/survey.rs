@@ -151,9 +151,12 @@ impl<'a> Survey<'a> {
                 break;
             }
         }
-        // With few rows, the smoothest field can have a peak of its own beyond a shallow dip.
-        if let Some(base) = survey.highest().first().filter(|_| ground.likelihood.is_exact()) {
-            survey.climb_from(seeds::smoothest(*base, &survey.space).as_slice());
+        // Few rows hardly tell roughness from noise. That ridge can have a peak at each end, with a shallow dip between them.
+        if let Some(&base) = survey.highest().first().filter(|_| ground.likelihood.is_exact()) {
+            let noiseless = seeds::noiseless(base, &survey.space).filter(|_| survey.is_weak());
+            survey.climb_from(
+                &seeds::smoothest(base, &survey.space).into_iter().chain(noiseless).collect_vec(),
+            );
         }
         if let Some(&base) = survey.highest().first().filter(|_| survey.may_hide_narrow_peaks()) {
             survey.climb_ladders(alignments::ladders(base, &survey.space, ground));
