@@ -82,6 +82,12 @@ def test_every_node_is_upgraded_in_turn_and_each_answers_meanwhile(tmp_path):
             assert other["loglik"] == pytest.approx(first["loglik"], abs=0.01)
 
 
+def visited_twice(count: int) -> str:
+    """So many sites, each with two rows of one `kind`."""
+    header, *rows = sites(count).decode().splitlines()
+    return f"{header},kind\n" + "".join(f"{row},{nth % 2}\n" for nth, row in enumerate(rows)) * 2
+
+
 @pytest.mark.skipif("CHOLLA_EARLIER_BIN" not in os.environ, reason="needs a release of format 22 in CHOLLA_EARLIER_BIN")
 def test_a_new_model_waits_until_every_member_can_read_it(tmp_path):
     cluster = Cluster(NODES, tmp_path)
@@ -89,15 +95,25 @@ def test_a_new_model_waits_until_every_member_can_read_it(tmp_path):
     with cluster:
         dataset = cluster.upload(sites(200))
         fit, point = cluster.new_fit(dataset), POINT | {"scale_x": 0.5}
+        # Format 22 knows these options, but takes them only on few sites.
+        limited = [({"nugget2": 0.2}, {"nugget_by": "kind"}), ({"effect_variance": 0.1}, {"effects": "(site)"})]
+        few, many = (cluster.upload(visited_twice(count)) for count in (200, 2500))
+        on_few, on_many = cluster.new_fit(few), cluster.new_fit(many)
         for node in range(NODES):
             upgrade(cluster, node, BINARY)
             if node in (0, NODES - 2):
                 assert refusal(cluster.submit, fit, point, scale=["x"]).code == "unavailable"
                 assert refusal(cluster.new_fit, dataset, optimize={"scale": ["x"]}).code == "unavailable"
                 assert cluster.evaluate(fit, POINT)["state"] == "saved"
+                for more, options in limited:
+                    assert refusal(cluster.submit, on_many, POINT | more, **options).code == "unavailable"
+                    assert refusal(cluster.new_fit, many, optimize=options).code == "unavailable"
+                    assert cluster.evaluate(on_few, POINT | more, **options)["state"] == "saved"
 
         def answered():
             with suppress(Refused):
                 return cluster.evaluate(fit, point, scale=["x"])
 
         assert wait_until(answered, "the new rules")["state"] == "saved"
+        for more, options in limited:
+            assert cluster.evaluate(on_many, POINT | more, **options)["state"] == "saved"

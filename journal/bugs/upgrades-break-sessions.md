@@ -24,3 +24,15 @@ Cost: collecting a fit whose data was spelled otherwise downloads that data once
 
 A run before these broke `exactly_once`: two multiscale factors of 555d46dc had twins that the new release computed. Those releases' checksums differ without any fault,
 and their log-likelihoods by 1e-13. So with `--upgrade-from`, only what is computed after the upgrade gets a twin.
+
+## A limit that a release has raised
+
+Format 23 takes `nugget_by` on over 2,000 sites or with `nested` and `spacetime`, and over 500 effects. The options themselves are old, so amid an upgrade a gang of format 22 got such a request, and refused it for good as `invalid_input`.
+An upgraded node now answers `unavailable` until the upgrade has ended, as it does for a new option. It goes by the dataset's count of sites, which is good to about 1%.
+
+Two ways still lead to the earlier release's refusal, which names that release's limit, and the manual says so:
+
+- The request comes through a node that is not yet upgraded.
+- The effects are by a column. Only a gang counts its levels. To hold back all such requests would fail programs that the earlier release serves, and to read the labels at each submission would be code for one upgrade alone.
+
+The test is `test_a_new_model_waits_until_every_member_can_read_it`, with the real 2bd36ceb.

@@ -32,6 +32,8 @@ pub fn submission(
     let (asked, predict) = Asked::of(request)?;
     let (first, result_bytes) = first_attempt(&asked.request, predict, census, predict_at)?;
     let (nodes, apart) = (asked.request.nodes, first.request().predict.clone().filter(|it| is_too_long(it)));
+    let needs_format_23 =
+        records::needs_format_23(&asked, (&first.request().model, &first.request().marks), census);
     let plain = earlier.map(|_| demand_of(&first, n, machine));
     let (attempt, mut demand) = price(taught(first, earlier), n, machine);
     demand.is_raised =
@@ -42,7 +44,6 @@ pub fn submission(
             format!("beside its new sites, a request may have {LONGEST_ASKED} bytes; use shorter names");
         return Err(api::invalid(message));
     }
-    let needs_format_23 = records::needs_format_23(&asked);
     Ok((
         Submission { request, attempt, demand, nodes, seq: None, sites, result_bytes, needs_format_23 },
         apart,

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use api::{Code, Estimates, NewEvaluation};
 use bytes::Bytes;
-use geometry::Columns;
+use covariance::{Extension, Model};
+use geometry::{Census, Columns, Marks};
 use ledger::DatasetId;
 use likelihood::{Attempt, Experience};
 use optimizer::{Correction, Leads};
@@ -25,10 +26,20 @@ const SEAL: &str = r#","seal":""#;
 /// The options of evaluations and searches that format 22 lacks. Each is left out of its JSON while it is unused.
 const NEW_IN_FORMAT_23: &[&str] = &["scale", "slopes", "knots"];
 
-/// Whether a node of format 22 would not understand this request for an evaluation or a search.
-pub fn needs_format_23(request: &impl Serialize) -> bool {
+/// The most sites on which format 22 takes a nugget for each kind of row, and an effect for each site.
+const MOST_SITES_IN_FORMAT_22: [usize; 2] = [2_000, 500];
+
+/// Whether a node of format 22 would not understand this `request` for an evaluation or a search, or would refuse its model
+/// on such a dataset.
+pub fn needs_format_23(request: &impl Serialize, (model, marks): (&Model, &Marks), census: Census) -> bool {
     let options = serde_json::to_value(request).expect("a request is plain data");
+    let [with_kinds, with_effects] = MOST_SITES_IN_FORMAT_22.map(|most| census.rows - census.repeats > most);
+    let is_beyond_its_limits = match marks.nugget_by {
+        Some(_) => with_kinds || model.has(Extension::Nested) || model.has(Extension::Spacetime),
+        None => with_effects && model.effect_variance().is_some() && marks.effects.is_none(),
+    };
     NEW_IN_FORMAT_23.iter().any(|&name| options.get(name).is_some())
+        || is_beyond_its_limits && !model.is_of_panels()
 }
 
 /// What the ledger keeps of a request for good. New sites are many, so they leave only a digest, by which a

@@ -66,8 +66,10 @@ pub async fn open_fit(
     let search = match optimize {
         Some(optimize) => {
             let options = resolve_search(&app, &caller, dataset, optimize).await?;
-            let (spec, needs_format_23) = (records::encode(&options), records::needs_format_23(&options));
-            Some(ledger::NewSearch { spec, result_bytes, needs_format_23 })
+            let census = requests::census(&app.ledger.dataset(&caller, dataset).await?);
+            let needs_format_23 =
+                records::needs_format_23(&options, (&options.model()?, &options.marks()), census);
+            Some(ledger::NewSearch { spec: records::encode(&options), result_bytes, needs_format_23 })
         }
         None => None,
     };
