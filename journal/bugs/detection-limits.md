@@ -17,3 +17,5 @@ R's `as.numeric()` on a frame's text made gaps of such cells with only R's own w
 **Beside it.** `#DIV/0!` in the first column was taken for a comment: refused as one, or passed over if its row had no number. A spreadsheet's errors are now cells like any other.
 
 **Tests.** `tests/clients/test_detection_limits.py`, `crates/table/tests/reading.rs`.
+
+**Found since.** `0.3 U`, which is how many laboratories write a value below its limit, still got "remove the row". So did `ND (0.5)`, `below LOD` and `trace`. A cell that has such a word anywhere is now refused as `ND` is.

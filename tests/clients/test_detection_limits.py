@@ -25,6 +25,12 @@ def test_every_door_names_it(tmp_path, cluster, connection, run, r_library):
             assert "row 4" in found and not any(word in found for word in ("remove", "drop", "missing", "gap")), found
 
 
+@pytest.mark.parametrize("cell", ["ND", "n.d.", "0.3 U", "0.3UJ", "ND (0.5)", "ND<0.5", "below LOD", "trace"])
+def test_a_cell_that_may_be_one_is_not_advised_away(tmp_path, connection, cell):
+    with pytest.raises(cholla.InvalidInput, match="If it marks a detection limit, such rows are needed"):
+        cholla.Model(table(tmp_path, cell), drop_missing=True, cluster=connection)
+
+
 def test_to_name_it_a_gap_brings_a_warning(tmp_path, connection, capsys):
     model = cholla.Model(table(tmp_path, "<1.5"), missing="<1.5", drop_missing=True, cluster=connection)
     assert model.n == 19

@@ -5,17 +5,19 @@ use super::gaps::Gaps;
 /// What laboratories write for a value below the limit, in any case.
 const WORDS: [&str; 9] =
     ["bdl", "bql", "blq", "lod", "loq", "mdl", "non-detect", "nondetect", "not detected"];
-/// These may stand for "not detected", or for "no data".
-const DOUBTFUL_WORDS: [&str; 2] = ["nd", "n.d."];
+/// These may stand for "not detected", or for something else. Laboratories write `U` or `UJ` after the limit.
+const DOUBTFUL_WORDS: [&str; 5] = ["nd", "n.d", "u", "uj", "trace"];
 
 /// Leaving out the lowest values doubled the error of a real map (journal/bugs/detection-limits.md).
 const REMEDY: &str = "such rows are needed, since a map without them is biased. Write a number in each such cell: 0.7 times \
                       the limit for a value below it, and the limit itself for one above. If they are many, see whether \
                       another number changes the result";
 
-/// Whether a cell that is no number is a detection limit, or may be one.
+/// Whether a cell that is no number is a detection limit, or may be one, as `0.3 U`, `ND (0.5)` or `below LOD` may.
 pub fn may_be_limit(text: &str) -> bool {
-    is_limit(text) || DOUBTFUL_WORDS.iter().any(|word| text.eq_ignore_ascii_case(word))
+    let mut parts = text.split(|it: char| !it.is_alphabetic() && it != '.').map(|it| it.trim_matches('.'));
+    let is_known = |part: &str| WORDS.iter().chain(&DOUBTFUL_WORDS).any(|it| part.eq_ignore_ascii_case(it));
+    is_limit(text) || parts.any(is_known)
 }
 
 pub fn is_limit(text: &str) -> bool {
