@@ -169,3 +169,8 @@ An engine now asks all once it has asked single nodes four times. In a test with
 The surroundings that it allows for now stop at 800,000 sites, and the tables over the whole dataset count 3 bytes a site, as measured. Above 2^21 sites a gradient and a map are priced by their own phases, in which the near pairs are gone.
 For the quarter it sets aside 2.1 GiB with a gradient, which is the median node's live memory. The fullest tenth have at least an eighth more. They take that from the receive budget, of which no node used over 210 MB.
 For a hundred million on 496 it sets aside 2.25 GiB of the 2.58 that such a machine has for runs. Nine nodes in ten had less live, and the fullest had 2.54. **Its 2.30 GiB with a gradient is probably too little:** on the quarter a gradient added 0.6.
+
+## A third try
+
+**The questions that need separate machines.** Now that an engine asks all its owners again, how long does a later point of a hundred million sites take on 496 machines? Does it outlive a zone?
+Do a whole fit, and a map of a million cells, end within the memory that admission sets aside? The quarter has answered what it can: each of its faults grew with the gang or with the dataset.
