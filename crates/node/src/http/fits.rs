@@ -26,6 +26,8 @@ use crate::{records, requests};
 const LONGEST_NAME: usize = 200;
 /// The options of a search on at least twice this many rows are checked on about this many.
 const CHECKED_ROWS: usize = 1 << 14;
+/// If a dataset is so large that it is searched on a sample, a check that takes longer is left to the driver.
+const LONGEST_CHECK: Duration = Duration::from_secs(3);
 
 /// Open a fit, which either takes your evaluations or runs the cluster's optimizer.
 #[utoipa::path(post, path = "/v1/fits", tag = "fits", params(Loan), request_body = NewFit,
@@ -108,7 +110,7 @@ async fn is_search_of(
 
 /// Checks a search, and fills in its centre. That is then saved with the fit, and never derived again.
 ///
-/// The driver makes the same check. So a node that has no memory for it leaves it to that, and only finds the centre. And
+/// The driver makes the same check. So a node that has no memory or time for it leaves it to that, and only finds the centre. And
 /// options that suit a sample of a large dataset are not held against the rest.
 async fn resolve_search(
     app: &App,
@@ -165,14 +167,17 @@ async fn resolve_search(
         app.node.datasets.examine(caller, (&dataset, thinning), need, unchecked, resolve.clone())
     };
     // A sample may lack what the options need, such as a rare level. So only all the rows can refuse them.
-    match dataset.n / CHECKED_ROWS {
-        sparse @ 2.. if check(sparse).await.is_ok() => with_centre().await,
-        _ if thinning == 1 => check(1).await,
-        _ => {
-            check(thinning).await?;
-            with_centre().await
-        }
+    let passes_sparsely = async || match dataset.n / CHECKED_ROWS {
+        sparse @ 2.. => check(sparse).await.is_ok(),
+        _ => false,
+    };
+    if thinning == 1 {
+        return if passes_sparsely().await { with_centre().await } else { check(1).await };
     }
+    // To fetch tens of millions of rows takes longer than a client waits before it tries the next node.
+    let checked = async { if passes_sparsely().await { Ok(()) } else { check(thinning).await.map(drop) } };
+    tokio::time::timeout(LONGEST_CHECK, checked).await.unwrap_or(Ok(()))?;
+    with_centre().await
 }
 
 /// List your fits, or all of them for an operator.
