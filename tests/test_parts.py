@@ -180,3 +180,14 @@ def test_the_shell_sends_a_long_file_in_parts(cluster, tmp_path):
     assert download(cluster, fit["dataset"]).replace(header, b"") == b"".join(rows)
     answer = printed("loglik", tmp_path / "long.csv", *as_flags(POINT), "--server", cluster.urls[1], **where)
     assert answer["loglik"] == loglik(cluster, cluster.upload(HEADER + b"".join(ROWS)))
+
+
+def test_a_gang_asks_the_leader_only_once_for_the_parts_of_a_large_dataset(cluster):
+    header, *rows = sites(80_000).splitlines(keepends=True)
+    dataset, whole = upload(cluster, split(11, header, rows)), cluster.upload(header + b"".join(rows))
+    fit = cluster.new_fit(dataset)
+    first, later = (cluster.evaluate(fit, POINT | {"range": it}, nodes=5) for it in (POINT["range"], 0.101))
+    assert first["report"]["nodes"] == later["report"]["nodes"] == 5
+    assert first["loglik"] == loglik(cluster, whole, nodes=5)
+    logs = "".join(log.read_text() for log in cluster.directory.glob("node-*.log"))
+    assert logs.count("asking the leader for a dataset's parts") == 1

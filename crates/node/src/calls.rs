@@ -35,6 +35,7 @@ pub enum Service {
     Push,
     Order,
     Pieces,
+    Lengths,
 }
 
 impl Service {

@@ -185,17 +185,13 @@ impl Part {
     /// Returns only if it fails. The first evaluation then meets the same trouble, and reports it.
     async fn order(&self, node: &Node, run: &Run) -> Option<Infallible> {
         let attempt = records::attempt(&run.attempt)?;
-        let run = &Run {
-            dataset: Box::pin(node.ledger.with_parts(run.dataset.clone())).await.ok()?,
-            ..run.clone()
-        };
         let (account, owner) = (node.account.clone(), run.analyst.clone());
         let bytes = sizes::head_start(run.dataset.n, &attempt, run.width);
         let reservation = Arc::new(blocking(move || account.try_reserve(&owner, bytes)).await?);
         let (what, spent) = ("the ordering of a dataset", Duration::ZERO);
         let mut allotment = Allotment { owner: &run.analyst, reservation, what, most_seconds: None, spent };
         tracing::info!(fit = run.fit, nodes = run.width, "ordering ahead of a fit's first evaluation");
-        let subscription = node.datasets.subscribe_ahead(run, &attempt);
+        let subscription = Box::pin(node.datasets.subscribe_ahead(run, &attempt)).await.ok()?;
         let lease = node.datasets.lease_stored(&mut allotment, &subscription, &attempt).await.ok()?.ok()?;
         let prime = move || geometry::stored::reading(|| attempt.prime(&lease.problem));
         node.datasets.scan_within(&mut allotment, prime).await.ok()?.ok()?;

@@ -30,10 +30,12 @@ pub async fn prepare(
     if has_grown || attempt.method() != method {
         return Ok(Err(Verdict::Again(attempt).into()));
     }
-    let run = &Run { dataset: Box::pin(node.ledger.with_parts(run.dataset.clone())).await?, ..run.clone() };
     let (file, subscription) = match attempt.suits_stored_form(run.dataset.n) {
-        true => (None, Some(node.datasets.subscribe(run, &attempt))),
-        false => (Some(node.datasets.obtain(&run.dataset, &run.survivors()).await?), None),
+        true => (None, Some(Box::pin(node.datasets.subscribe(run, &attempt)).await?)),
+        false => {
+            let dataset = Box::pin(node.ledger.with_parts(run.dataset.clone())).await?;
+            (Some(node.datasets.obtain(&dataset, &run.survivors()).await?), None)
+        }
     };
     let reservation = node.account.reserve_for_run(&run.analyst, run.memory);
     let reservation = Arc::new(node.datasets.unless_crowded_out(reservation).await?);

@@ -84,9 +84,11 @@ impl Datasets {
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
         account.add_cache(&cache);
+        let uses = Uses::start(&endpoint);
+        super::lengths::serve(&endpoint, uses.clone());
         Self {
             stored: Mutex::default(),
-            uses: Uses::start(&endpoint),
+            uses,
             threads,
             parts: Parts::start(endpoint.clone(), files.clone()),
             ledger,

@@ -380,7 +380,7 @@ fn likely_holders(run: &Run, home: Home, me: SocketAddr) -> Vec<SocketAddr> {
 ///
 /// Records are dealt over the gang as spans are, so a member is near home. Those of one that has gone are scattered. What
 /// everyone needs goes down a tree from the highest address, so the members of overlapping gangs cannot wait for each other in a ring.
-fn source(run: &Run, home: Home, me: SocketAddr) -> SocketAddr {
+pub(super) fn source(run: &Run, home: Home, me: SocketAddr) -> SocketAddr {
     let survivors = || run.survivors().into_iter().map(|it| it.address);
     match home {
         Home::At { nth, count } => match nth * run.width / count {

@@ -11,6 +11,7 @@ mod copies;
 mod disk;
 mod files;
 mod history;
+mod lengths;
 mod library;
 mod members;
 mod names;

@@ -11,24 +11,26 @@ use super::cache::{Lease, Origin};
 use super::members::{Members, Party};
 use super::stored::{Stored, Subscription};
 use super::view::View;
-use super::{Allotment, Datasets};
+use super::{Allotment, Datasets, lengths};
 use crate::memory::sizes;
 
 impl Datasets {
     /// From now on this node makes its part of the attempt's stored form, as the gang asks for it.
-    pub fn subscribe(&self, run: &Run, attempt: &Attempt) -> Subscription {
-        let mut stored = self.stored(run, attempt);
+    pub async fn subscribe(&self, run: &Run, attempt: &Attempt) -> Result<Subscription, ledger::Error> {
+        let lengths = self.lengths(run).await?;
+        let mut stored = self.stored(run, attempt, &lengths);
         if attempt.follows_damage() {
             self.stored.lock().retain(|other| other.as_ptr() != Arc::as_ptr(&stored));
             self.cache.forget_stored(|it| Arc::ptr_eq(it, &stored));
-            stored = self.stored(run, attempt);
+            stored = self.stored(run, attempt, &lengths);
         }
-        self.uses.subscribe(Party::Assigned(run.run), stored)
+        Ok(self.uses.subscribe(Party::Assigned(run.run), stored))
     }
 
     /// The same for a `run` that is only expected.
-    pub fn subscribe_ahead(&self, run: &Run, attempt: &Attempt) -> Subscription {
-        self.uses.subscribe(Party::Expected(run.clone().into()), self.stored(run, attempt))
+    pub async fn subscribe_ahead(&self, run: &Run, attempt: &Attempt) -> Result<Subscription, ledger::Error> {
+        let stored = self.stored(run, attempt, &self.lengths(run).await?);
+        Ok(self.uses.subscribe(Party::Expected(run.clone().into()), stored))
     }
 
     /// Opens the problem, or takes it from the cache. The run's reservation covers its memory.
@@ -64,8 +66,14 @@ impl Datasets {
         opened.map_err(|why| api::Error::new(Code::Unavailable, why))
     }
 
+    async fn lengths(&self, run: &Run) -> Result<Vec<usize>, ledger::Error> {
+        let own =
+            self.stored.lock().iter().filter_map(Weak::upgrade).find(|it| it.dataset == run.dataset.hash);
+        lengths::of(run, own, (&self.endpoint, &self.ledger)).await
+    }
+
     /// The handle that is already in use, or else a new one with no records.
-    fn stored(&self, run: &Run, attempt: &Attempt) -> Arc<Stored> {
+    fn stored(&self, run: &Run, attempt: &Attempt, lengths: &[usize]) -> Arc<Stored> {
         let (dataset, view, recipe) = (&run.dataset, View::of(attempt.request()), attempt.recipe());
         let mut in_use = self.stored.lock();
         in_use.retain(|stored| stored.strong_count() > 0);
@@ -79,8 +87,7 @@ impl Datasets {
                 (&self.files, &self.forms),
                 self.threads,
             ));
-            let store =
-                Store::new(recipe, dataset.files().iter().map(|part| part.n).collect(), members.clone());
+            let store = Store::new(recipe, lengths.to_vec(), members.clone());
             let stored = Arc::new(Stored { dataset: dataset.hash, view, members, store, threads });
             in_use.push(Arc::downgrade(&stored));
             stored

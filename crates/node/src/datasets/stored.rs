@@ -91,6 +91,14 @@ impl Uses {
         Subscription { own, uses: self.clone() }
     }
 
+    /// Waits until some run uses a form of this dataset.
+    pub(super) async fn form_of(&self, dataset: Digest) -> Option<Arc<Stored>> {
+        let find = |uses: &HashMap<RunId, Arc<Use>>| {
+            uses.values().map(|it| &it.stored).find(|stored| stored.dataset == dataset).cloned()
+        };
+        find(&*self.0.subscribe().wait_for(|uses| find(uses).is_some()).await.ok()?)
+    }
+
     async fn answer(&self, Excerpt { run, wanted, offset, is_sought }: Excerpt) -> Option<Answer> {
         let own = self.0.subscribe().wait_for(|uses| uses.contains_key(&run)).await.ok()?[&run].clone();
         // The reader compares the hash of a long one, and begins again if that differs.
