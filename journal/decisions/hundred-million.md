@@ -1,6 +1,6 @@
 # Ten million sites, on the way to a hundred million
 
-> Ten million sites on 64 machines, a hundred million that first did not fit on 496 and then did, and how a node's load grows with the gang.
+> Ten million sites on 64 machines, three tries at a hundred million on 496, and how a node's load grows with the gang.
 
 **The questions that need separate machines.** Do 64 machines of one core and 4 GiB answer ten million sites within 60 s of the upload? One machine of 32 cores cannot say, since it has neither their cores nor their network.
 And if they do, how few hold a hundred million, how long does a later point take there, and does an evaluation outlive a zone?
@@ -174,3 +174,49 @@ For a hundred million on 496 it sets aside 2.25 GiB of the 2.58 that such a mach
 
 **The questions that need separate machines.** Now that an engine asks all its owners again, how long does a later point of a hundred million sites take on 496 machines? Does it outlive a zone?
 Do a whole fit, and a map of a million cells, end within the memory that admission sets aside? The quarter has answered what it can: each of its faults grew with the gang or with the dataset.
+
+It ran a release build of a30d9597 with the default settings, on 99,988,764 sites and 496 machines in sixteen zones, and took 266 core-hours. Each figure is of one run. [The client's lines](../runs/results/a-hundred-million-again.txt).
+
+| Target | Result | Off by |
+|---|---|---|
+| the exact answer within 120 s of the upload | **Missed: 164 s,** after an upload of 41. The ordering began after 28 s, and took 44. One member was lost | 4e-12 |
+| a later point within 30 s | **Missed: 52, 67 and 66 s,** the last of them traced | 1e-13, 1e-11, 1e-11 |
+| a lost zone outlived | **Met, but by a second attempt:** 168 s. The zone's 31 machines lost their power 51 s into a later point. Two nodes then rose to 3.2 GiB, and the attempt was stopped for memory. The next ran on 439 | 5e-12 |
+| a map of a million cells | **Missed.** Two attempts were stopped for memory, and the third was cancelled after 540 s in all | |
+| a whole fit | **Not run.** For two minutes the client could not open it, and the budget then did not allow for it | |
+
+The wait of 190 s is gone. After the plain points the median node had been at 2,292 MiB resident, and the fullest at 3,151.
+
+### Every member asked the leader for every part
+
+A run lists at most eight parts of its dataset, to keep the members' assignments short. But each member then asked the leader for the whole list, before every run. By a count that is 100 kB for 400 parts, and 50 MB for the gang, from one core that has its own share of the work.
+A read is given up after 2 s and asked again. So in four of the five points the leader lost its office, up to six times, and it did not keep it for the last two minutes of the map.
+By their fetches of the predictors, the last members of the later points began after 20, 45, 31 and over 50 s. That is probably also why the second try's members began 15 s apart.
+
+A stored form needs only the number of rows in each part. **A node now takes those from a form that it already has, or else from its parent in the gang's tree** (`node/src/datasets/lengths.rs`). Only the root asks the leader, and any member that its parent leaves waiting for 10 s.
+On five local nodes, two points ask once. **It has not been run on separate machines.**
+
+| Other ways | |
+|---|---|
+| A query for only the lengths | 2 kB for each member. But a leader of an earlier release would not understand it, so it needs a new format. |
+| The lengths in the attempt | No call at all, but they would be in the ledger and in every assignment, for every point. |
+
+A later point's tasks take 13 to 14 s on the mean machine. In the traced one, half of the machines had ended their basis after 22 s, and the last its regressions after 53. Probes, products and the check followed within 7 s of that.
+The quarter's, with the same share for each node, took 20.5 s in all. So **about 30 s is a guess for a gang that begins together,** and the target may still be missed.
+
+### A fit could not be opened
+
+The node that takes the request checks the options on a sample, for which it fetches every part. That took 28 s, and a client tries the next node after 5 s or 15 s, so it never got an answer. On the quarter it took about 12 s.
+Above 2^21 rows, the check is now left to the driver after 3 s, as it already was on a node without memory for it. Bad options then fail the fit, and not the request.
+An anisotropic model without a `centre` still reads all the rows before it answers, so give it one at such a size.
+
+### The map
+
+| MiB resident | The median node | 90% | The fullest |
+|---|---|---|---|
+| at the end of the first attempt's regressions | 2,450 | 2,660 | 3,240 |
+| in its rounds | 2,760 | 2,950 | 3,350 |
+
+So [freeing each round](digests-in-groups.md#rounds) works: the median node stayed level for the last 40 s, where on the quarter it grew until it was full. But that leaves under 400 MiB on a tenth of the nodes.
+The first attempt lost five members that were alive: three for slow links and two for silence. The second lost three. Their heirs are probably the few nodes that filled, but the logs do not name them.
+Six of those eight were lost in the first 45 s of an attempt, while the members were preparing. So the map may pass now, or may need more machines. **Admission accepts it, and that is not mended,** since no run says where the limit is.
