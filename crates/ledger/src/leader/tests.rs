@@ -118,6 +118,7 @@ fn voters_are_replaced_when_they_can_be_and_never_fall_to_one() {
     assert_eq!(chosen(5, &[Sound, Sound, Sound, Sound, Lost]), [0, 1, 2]);
     assert_eq!(chosen(3, &[Sound, Lost, Doubtful, Doubtful, Sound]), [0, 2, 4]);
     assert_eq!(chosen(3, &[Sound, Lost, Sound]), [0, 1, 2]);
+    assert_eq!(chosen(3, &[Sound, Lost, Leaving, Sound]), [0, 3]);
     assert_eq!(chosen(3, &[Leaving, Sound, Sound]), [1, 2]);
     assert_eq!(chosen(2, &[Sound, Leaving]), [0, 1]);
 }

@@ -69,8 +69,19 @@ pub fn choose(
     if able.len() < 2 {
         return present.clone();
     }
-    let lost = present.iter().copied().filter(|voter| nodes[voter] == Standing::Lost);
+    // A lost voter keeps its seat only where no newcomer gets one: see `needed_for_a_change`.
+    let has_newcomer = able.iter().any(|node| !present.contains(node));
+    let lost = present.iter().copied().filter(|voter| nodes[voter] == Standing::Lost && !has_newcomer);
     able.into_iter().chain(lost).take(3).collect()
+}
+
+/// How many of the `wanted` voters must answer before they replace the `present` ones.
+///
+/// A change cannot be called off, so one that counted on a node that has just died would stop the cluster. And after a restart
+/// three voters need all three disks. A newcomer may be a silent voter's folder at a new address, which can speak for only one
+/// seat. So those two must not be among three voters together.
+fn needed_for_a_change(present: &BTreeSet<SocketAddr>, wanted: &BTreeSet<SocketAddr>) -> usize {
+    if wanted.len() == 3 && !wanted.is_subset(present) { 3 } else { wanted.len() / 2 + 1 }
 }
 
 /// Has `choose` pass over as many of the nodes with `full` disks as costs no seat. Those that vote are passed over last.
@@ -148,7 +159,7 @@ impl Office {
             has_failed = !ready;
             // Teaching takes a while, and a newcomer may have begun to leave meanwhile.
             if ready
-                && self.would_answer(&wanted).await
+                && self.would_answer(&wanted, needed_for_a_change(present, &wanted)).await
                 && wanted.difference(present).all(|&it| self.stays(it))
                 && self.void_receipt().await.is_some()
             {
@@ -242,9 +253,8 @@ impl Office {
         self.voter.record.state().member_at(&node).is_some_and(|member| !member.leaving)
     }
 
-    /// Whether a majority of these nodes takes a fresh entry. A change of voters cannot be called off, so one that
-    /// counted on a node that has just died would stop the cluster.
-    async fn would_answer(&self, voters: &BTreeSet<SocketAddr>) -> bool {
+    /// Whether as many of these nodes as are `needed` take a fresh entry.
+    async fn would_answer(&self, voters: &BTreeSet<SocketAddr>, needed: usize) -> bool {
         let before = self.voter.raft.data_metrics().borrow_watched().last_log;
         let mut metrics = self.voter.raft.data_metrics();
         let taken = async {
@@ -252,7 +262,7 @@ impl Office {
             loop {
                 let matched = metrics.borrow_watched().replication.clone()?;
                 let has_it = |voter: &&SocketAddr| matched.get(voter).is_some_and(|&last| last > before);
-                if voters.iter().filter(has_it).count() > voters.len() / 2 {
+                if voters.iter().filter(has_it).count() >= needed {
                     return Some(());
                 }
                 metrics.changed().await.ok()?;

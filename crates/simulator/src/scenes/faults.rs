@@ -153,6 +153,58 @@ pub fn move_during_a_stop(world: &mut World) {
     jostle(world);
 }
 
+/// A voter moves amid the start that follows a stop of all.
+pub fn move_amid_a_start(world: &mut World) {
+    any(&[stop_while_a_moved_voter_is_seated, stop_while_a_moved_log_lags, move_with_the_awaited_log])(world);
+}
+
+/// The voters return first, one of them at a new address. They stop again while that one is getting its new seat.
+fn stop_while_a_moved_voter_is_seated(world: &mut World) {
+    world.found(4);
+    let voters = shuffled(&world.voters());
+    world.kill(&world.running());
+    world.readdress(voters[0]);
+    world.start(&voters);
+    world.expect_work(&voters);
+    world.linger(3000);
+    world.kill(&voters);
+}
+
+/// The other two work on, and restart before the old address has lost its seat. So the moved log falls far behind.
+fn stop_while_a_moved_log_lags(world: &mut World) {
+    world.snapshot_every = 32;
+    world.found(3);
+    let voters = shuffled(&world.voters());
+    world.kill(&voters);
+    world.readdress(voters[0]);
+    world.start(&voters);
+    for _ in 0..3 {
+        world.expect_work(&voters[1..]);
+        world.pass(random_range(1000..2000));
+        world.restart(&voters[1..]);
+    }
+}
+
+/// The last leader has entries that no other has. It moves once the others have seen them, and await them.
+fn move_with_the_awaited_log(world: &mut World) {
+    world.found(3);
+    for _ in 0..3 {
+        let voters = world.voters();
+        world.cut(&voters[..1], &voters[1..]);
+        world.pass(500);
+        world.kill(&voters);
+        world.mend_the_network();
+        world.start(&voters[1..]);
+        world.pass(1000);
+        // Otherwise it would be elected at once.
+        world.slow_down(voters[0], 100);
+        world.start(&voters[..1]);
+        world.pass(random_range(900..1700));
+        world.readdress(voters[0]);
+        world.heal();
+    }
+}
+
 /// Fewer than half of the voters are lost at once, or cut off. The rest must work without them.
 pub fn lost_minority(world: &mut World) {
     world.found(random_range(3..8));

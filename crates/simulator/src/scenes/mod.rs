@@ -19,7 +19,7 @@ const SCENES: [Scene; 20] = scenes![
     faults::random_faults,
     faults::random_faults,
     faults::random_faults,
-    faults::random_faults,
+    faults::move_amid_a_start,
     faults::deaf_leader,
     faults::stale_disk,
     faults::two_bad_disks,

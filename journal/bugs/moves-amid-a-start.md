@@ -1,0 +1,27 @@
+# A voter that moved amid a start kept the cluster down
+
+> Fresh seeds of the simulator found three ways for one new address to stop three voters for good. Nothing was lost.
+
+**How it showed.** Every node waited for the voter's old address, though its folder was running at the new one. The manual says that three voters go on by themselves.
+
+| Seed, at a30d9597 | Cause | Fix |
+|---|---|---|
+| 4005949 | The old address was silent but not yet counted as lost. To spread the voters, the leader gave a sound one's seat to the new address. So one folder stood for two of three seats. After the next restart the gate needed all three disks, and a folder speaks for only one seat | A newcomer joins three voters only once all three have taken a fresh entry. A lost voter no longer keeps its seat beside a newcomer, so that this delays no hand-over |
+| 4012121 | The voter had the longest log, and moved just after the others had passed the gate with that as their floor. Only the gate copies a moved folder's entries, and Raft was running by then | A voter that awaits a log which only a vacant seat has stops Raft, and goes back to the gate |
+| 5000649 | The moved node erased its log as a former voter's, and its old address with it, while that address still had a seat | It keeps its log until that seat is gone |
+
+**Options that were not built.**
+
+- *Let a folder speak for both its seats.* If it were an old copy, the gate would count one stale disk as two sound ones.
+- *Have the leader recognize the folder.* It is told of a former address only while there is no leader.
+- *Lower the floor without the moved log.* That may be the only copy of a result, if another disk is old.
+
+**Cost.** A change to three voters that keeps a silent one waits for up to a failure timeout, and is then chosen again.
+
+**Tests.** The scene `move_amid_a_start`. Of its 20 seeds in CI, 2 fail without the first fix, 5 without the second and 9 without the third. It took the place of one of the four scenes of random faults.
+
+## One of two voters
+
+Seeds 4005342, 4011622 and 4016801 moved a voter after the third node had been away for long enough to lose its seat. One of two voters [cannot move](../decisions/small-clusters.md#where-waiting-is-the-only-safe-answer), so the simulator demanded what the design rules out.
+
+It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
