@@ -35,7 +35,7 @@ The node and the shell now print doubles with `zmij`. That was not timed alone.
 
 ## On a machine of its own
 
-Release builds took turns on 32 AMD EPYC cores, with the seeds 771201 to 771203. [The manual](../../docs/performance.md#reading-a-table) has the ranges. Thirteen cases ran at once, unpinned, which costs the new build more, as it has more threads.
+Release builds took turns on 32 AMD EPYC cores, with the seeds 771201 to 771203. [The manual of the time](../runs/results/earlier-figures.md#reading-a-table) has the ranges. Thirteen cases ran at once, unpinned, which costs the new build more, as it has more threads.
 
 I had expected HTTP to be level, as it was before datasets came in parts. It is not: the screen for codes and labels takes a quarter of the parser's thread.
 So I gave the screen a thread of its own, fed in batches of 64 kB. The commit "Screen an upload on a thread of its own" has that, and the next removes it.

@@ -76,7 +76,7 @@ One guard went too far. It took a known noise of 1e20 for a code, though that is
 
 ## On a machine of its own
 
-Had the new reader, or the split of the numerical crates, slowed anything? Release builds took turns on 32 AMD EPYC cores, with seeds 918271 to 918273 and the commands of [the manual](../../docs/performance.md).
+Had the new reader, or the split of the numerical crates, slowed anything? Release builds took turns on 32 AMD EPYC cores, with seeds 918271 to 918273 and the commands of [the manual](../runs/results/earlier-figures.md).
 e1b8e4ee still lacks the shell's single pass, `fast-float2` and the last moves within crates. The host was shared: the cores waited for it 63, 18 and 39 s in all in the old build's runs, and 30, 119 and 11 s in the new one's.
 
 | Three runs, in order | ff42fc08 | e1b8e4ee |

@@ -5,7 +5,7 @@
 **Problem.** A fit [kept its predictors](kept-predictors.md) only while a guess from the parameters said that they would hold. Where noise matters that guess had to be timid. Over the first 60 points of a path on swaths, 41 chose
 their predictors afresh, and on CO2 27 of 44. Layers chose at every point. And a rough field made its kriging weights, its rotations and its moments anew at every point.
 
-The counts here are exact. Times are left out, since the machine was loaded twice over; [performance](../../docs/performance.md) has those. Unless it says otherwise a case has 20,000 sites, and *kflop* are those of the regressions for each site.
+The counts here are exact. Times are left out, since the machine was loaded twice over; [performance](../runs/results/earlier-figures.md) has those. Unless it says otherwise a case has 20,000 sites, and *kflop* are those of the regressions for each site.
 
 ## What a block can see
 

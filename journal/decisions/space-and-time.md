@@ -76,7 +76,7 @@ Handing one site in four up to the next level was no better.
 
 ## What is left
 
-[The measured costs](../../docs/performance.md#rows-of-many-days) are 5 to 13 times those of space alone, where the target was ten. A fit of 101,028 rows of CO2 took 364 core-seconds, against 665, and its map at 11,184 sites 90, against 167. Those pairs were not run side by side.
+[The measured costs](../runs/results/earlier-figures.md#rows-of-many-days) are 5 to 13 times those of space alone, where the target was ten. A fit of 101,028 rows of CO2 took 364 core-seconds, against 665, and its map at 11,184 sites 90, against 167. Those pairs were not run side by side.
 
 - **CO2 takes 338 core-seconds, and the target was 150.** Its first bound was 1.15 tolerances, of which the rough operator had 0.44 and the residual 0.40. The second pass then took over a third of the time. A tighter first pass is the next thing to try.
 - **Ten million rows do not fit on 64 machines of 4 GiB.** We rehearsed with 640,000 rows of noise on 30 days, on four nodes of one thread. That passed at the first attempt, in 900 core-seconds, but a node with 160,000 rows peaked at 3.98 GB.

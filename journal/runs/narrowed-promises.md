@@ -32,7 +32,7 @@ A review of 555d46dc listed 26 places where the manual promised less than ff42fc
 | The default is not the dense tile Cholesky | Deliberate: that cannot do the main job | [the README's limits](../../README.md#limits) |
 | Only all double is placed block-cyclically | Deliberate, for the same reason | P73 |
 | 512 and 1,000 nodes were run only by earlier releases | Still so. No such cluster was at hand | P74 |
-| Uploads in one request are slower, and gangs idle more than the brief allows | Matters of speed, and still so | [performance](../../docs/performance.md) |
+| Uploads in one request are slower, and gangs idle more than the brief allows | Matters of speed, and still so | [performance](results/earlier-figures.md) |
 
 Some rows stand for two of the review's places each. P and a number is a row of [the list](../../tests/promise-list.md).
 

@@ -1,7 +1,7 @@
 # Figures of earlier commits
 
 **All figures here are of earlier commits,** and were not measured again. The fixes since then have [cost some speed and capacity](../bugs-since-04f2766.md).
-The [second](second-speed-round.md), [third](third-speed-round.md) and [fourth](fourth-speed-round.md) rounds of speed work have later runs.
+The [second](second-speed-round.md), [third](third-speed-round.md) and [fourth](fourth-speed-round.md) rounds of speed work have later runs, and so have [the manual's former page](earlier-figures.md) and [a30d9597](figures-of-a30d9597.md).
 
 Twelve analysts share 16 one-thread nodes on one machine. Each figure is one run, with the check and any retries
 ([the runs, and what they do not show](against-fd1a3f4.md)):

@@ -1,6 +1,6 @@
 # The fourth round of speed work, against ff42fc08
 
-These are all the runs of 3b8d252e, in order, with the commands of [the manual](../../../docs/performance.md). The seeds were new. ce1ec9f5 came later, and sends a gang's nodes more moments; it was not timed here.
+These are all the runs of 3b8d252e, in order, with the commands of [the manual](earlier-figures.md). The seeds were new. ce1ec9f5 came later, and sends a gang's nodes more moments; it was not timed here.
 
 For the first four sections, release builds without debug information took turns on 32 AMD EPYC cores without AVX-512, ff42fc08 first. Both used the newer benchmarks.
 

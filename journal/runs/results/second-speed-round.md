@@ -1,6 +1,6 @@
 # The second round of speed work, against ff42fc08
 
-Release builds took turns on 32 AMD EPYC cores without AVX-512, ff42fc08 first, with the commands of [the manual](../../../docs/performance.md) as it was at 007a1d86. These are all the runs, in order. The seeds were new.
+Release builds took turns on 32 AMD EPYC cores without AVX-512, ff42fc08 first, with the commands of [the manual](earlier-figures.md) as it was at 007a1d86. These are all the runs, in order. The seeds were new.
 
 ## 800,000 sites on 28 nodes
 

@@ -1,6 +1,6 @@
 # The third round of speed work, against ff42fc08
 
-Release builds took turns on 32 AMD EPYC cores without AVX-512, ff42fc08 first, with the commands of [the manual](../../../docs/performance.md). These are all the runs, in order. The seeds were new.
+Release builds took turns on 32 AMD EPYC cores without AVX-512, ff42fc08 first, with the commands of [the manual](earlier-figures.md). These are all the runs, in order. The seeds were new.
 
 **The host was busier during the runs of ff42fc08, so the first two sections flatter the gain.** The cores waited for it 55, 92 and 41 s in all, out of about 1,900 core-seconds. In the runs of 1a836624, which included the paths, they waited 5, 5 and 45 s.
 On other data, in [the second round](second-speed-round.md), ff42fc08 was about a fifth quicker.
