@@ -128,10 +128,6 @@ impl Context {
 
     /// The same for a node's tasks on any level.
     pub fn maker_of_level(&self, nth: usize, level: usize, node: usize) -> Maker<'_> {
-        if level == 1 && self.shape.bands_go_first() {
-            // Its near pairs are made from those of the finest level, which are kept if their readers are known.
-            self.readers(nth, 0, node);
-        }
         Maker { matrix: self.nth_matrix(nth), readers: self.readers(nth, level, node) }
     }
 
