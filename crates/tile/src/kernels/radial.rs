@@ -273,15 +273,19 @@ impl Job for Expanding<'_> {
         self.write_coefficients(isa);
         let mask = self.mask;
         let mut rows = (0..QUADS_IN_PANEL).filter(|r| mask >> r & 0x1111 != 0);
+        // The first quad of the columns has been asked for already.
+        let columns = (mask | mask >> 1 | mask >> 2 | mask >> 3) & 0x1111;
+        let mut later = columns & columns.wrapping_sub(1);
         while let Some(r) = rows.next() {
             // Two quads at a time load each coefficient half as often.
             let next = if I::Double::LANES == 2 * QUAD { rows.next() } else { None };
             match (I::Double::LANES, next) {
-                (2, _) => self.translate::<I, 4, 6>(isa, [r; 2]),
-                (4, _) => self.translate::<I, 2, 6>(isa, [r; 2]),
-                (_, Some(next)) => self.translate::<I, 2, GROUP>(isa, [r, next]),
-                (_, None) => self.translate::<I, 1, GROUP>(isa, [r; 2]),
+                (2, _) => self.translate::<I, 4, 6>(isa, [r; 2], later),
+                (4, _) => self.translate::<I, 2, 6>(isa, [r; 2], later),
+                (_, Some(next)) => self.translate::<I, 2, GROUP>(isa, [r, next], later),
+                (_, None) => self.translate::<I, 1, GROUP>(isa, [r; 2], later),
             }
+            later = 0;
             let count = 1 + usize::from(next.is_some());
             for (nth, r) in [r].into_iter().chain(next).enumerate() {
                 self.write_row(isa, r, [nth, count]);
@@ -294,8 +298,9 @@ impl Job for Expanding<'_> {
 /// and would spend half their instructions on indices. So they are unrolled, and left at the order.
 impl Expanding<'_> {
     /// Writes the local expansion of the quads of `rows` that fill `W` vectors. `G` terms are translated together.
+    /// Meanwhile it fetches the moments of the columns that have a quad in the mask `later`, in the order in which they will be read.
     #[inline(always)]
-    fn translate<I: Isa, const W: usize, const G: usize>(&mut self, _: I, rows: [usize; 2]) {
+    fn translate<I: Isa, const W: usize, const G: usize>(&mut self, _: I, rows: [usize; 2], later: Mask) {
         let (Radial { coefficients, sums, turns, .. }, &Facing { order, sides, .. }) =
             (&mut *self.room, self.facing);
         let (terms, [turned, local]) =
@@ -330,8 +335,15 @@ impl Expanding<'_> {
                 to: local,
                 turn: &turns[1],
             };
+            let columns = self.moments[1].as_ptr().cast::<Four>().wrapping_add(terms);
             macro_rules! groups {
-                ($($nth:literal)*) => {'all: {$(if $nth * G < terms.min(TERMS) { translation.group::<G, $nth>() } else { break 'all })*}};
+                ($($nth:literal)*) => {'all: {$(
+                    if $nth * G >= terms.min(TERMS) {
+                        break 'all;
+                    }
+                    prefetch_terms::<G>(columns.wrapping_sub(($nth + 1) * G), later);
+                    translation.group::<G, $nth>();
+                )*}};
             }
             groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18);
         }
@@ -476,6 +488,16 @@ impl Expanding<'_> {
                 }
             }
         }
+    }
+}
+
+/// Asks for `G` terms of each column of quads that a mask has. Those of the first column would begin at `first`.
+#[inline(always)]
+fn prefetch_terms<const G: usize>(first: *const Four, mut mask: Mask) {
+    while mask != 0 {
+        let terms = first.wrapping_add(mask.trailing_zeros() as usize / QUADS_IN_PANEL * TERMS);
+        (0..G).for_each(|nth| into_l2(terms.wrapping_add(nth)));
+        mask &= mask - 1;
     }
 }
 
