@@ -5,7 +5,7 @@
 
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
-use super::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad, combine, fetch, row_sums};
+use super::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad, combine, combine_rows, fetch, row_sums};
 use super::real::{add_dots, weighted_sum};
 use super::simd::Isa;
 use crate::{Aligned, BLANK, PANEL, Square, add_products, add_products_transposed};
@@ -178,7 +178,8 @@ impl<const N: usize> Job for Rotate<'_, N> {
                     }
                     None => combine(isa, &squares[r][c], |r, v| columns.rotations[c][r][k * QUAD + v]),
                 };
-                let Aligned(whole) = &combine(isa, &rows.rotations[r], |r, v| half[v][r]);
+                let Aligned(whole) =
+                    &combine_rows(isa, &rows.rotations[r], wanted.max(MIXED_QUADS) * QUAD, |r, v| half[v][r]);
                 for (q, panel) in panels.iter_mut().enumerate() {
                     for v in 0..QUAD {
                         panel[r][v] = whole[v].as_chunks().0[q];

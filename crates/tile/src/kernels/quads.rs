@@ -112,12 +112,23 @@ pub(super) fn row_sums<I: Isa>(isa: I, [a, b, c, d]: &Quad) -> [f64; QUAD] {
 /// Four combinations of some columns.
 #[inline(always)]
 pub(super) fn combine<I: Isa>(
-    _: I,
+    isa: I,
     columns: &[[f64; PANEL]],
     weight: impl Fn(usize, usize) -> f64,
 ) -> Aligned<[[f64; PANEL]; QUAD]> {
+    combine_rows(isa, columns, PANEL, weight)
+}
+
+/// The same in at least so many of their first `rows`.
+#[inline(always)]
+pub(super) fn combine_rows<I: Isa>(
+    _: I,
+    columns: &[[f64; PANEL]],
+    rows: usize,
+    weight: impl Fn(usize, usize) -> f64,
+) -> Aligned<[[f64; PANEL]; QUAD]> {
     let (mut combined, lanes) = (Aligned([[0.0; PANEL]; QUAD]), I::Double::LANES);
-    for lane in (0..PANEL).step_by(2 * lanes) {
+    for lane in (0..rows.min(PANEL)).step_by(2 * lanes) {
         // SAFETY: the first argument proves the features, and two vectors divide a panel.
         unsafe {
             let mut sums = [[I::Double::zero(); 2]; QUAD];
