@@ -65,7 +65,11 @@ impl Graph for Rod {
     fn inputs(&self, tile: u32, step: u32) -> Inputs<Self> {
         let Some(before) = tile.checked_sub(BLOCKS) else { return Inputs::<Self>::new() };
         let beside = |offset| before - before % BLOCKS + (before + offset) % BLOCKS;
-        if step == 0 { [before].into_iter().collect() } else { [beside(BLOCKS - 1), beside(1)].into() }
+        if step == 0 {
+            [before].into_iter().collect()
+        } else {
+            [beside(BLOCKS - 1), beside(1)].into_iter().collect()
+        }
     }
     fn plan(&self, tile: u32, step: u32, inputs: &[&[f64; 2]]) -> Plan<Self> {
         match inputs {

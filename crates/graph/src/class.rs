@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use arrayvec::ArrayVec;
-use ptg::{Form, Home, MAX_READS, ROUTINE, Slice};
+use ptg::{Form, Home, MAX_INPUTS, MAX_READS, ROUTINE, Slice};
 use tile::{Cast, Dense, Intact, Original, Precision};
 
 use super::failure::Failure;
@@ -19,7 +19,7 @@ use super::tile::{Class, Tile};
 use super::uses::Uses;
 
 /// The finished tiles that one step waits for.
-pub type Inputs = ArrayVec<Tile, 2>;
+pub type Inputs = ArrayVec<Tile, MAX_INPUTS>;
 /// A tile in one form.
 pub type Read = (Tile, Form<Precision>);
 /// The copies that one step reads.

@@ -10,10 +10,10 @@ use common::{Spy, Trial, assert_well_formed, attempt, far_field, multiscale, res
 use covariance::Model;
 use covariance::simulate::Case;
 use likelihood::faults::{self, Place};
-use likelihood::graph::{Class, Ending, Summary, Tile};
-use likelihood::{Attempt, Kernels, Method, Mode, Reason, Request, Retry, Verdict};
+use likelihood::graph::{Class, Ending, LikelihoodGraph, Summary, Tile};
+use likelihood::{Attempt, Evaluation, Kernels, Method, Mode, Reason, Request, Retry, Verdict};
 use ptg::sim::Faults;
-use ptg::{Node, Outcome, Stint};
+use ptg::{Graph, Node, Outcome, Stint};
 
 /// Counts the numbers that pass a place, but for those that a node only receives.
 #[derive(Clone, Default)]
@@ -193,6 +193,44 @@ fn a_gang_shares_a_layers_kriging_weights_and_gets_a_lone_nodes_bits_whatever_it
         let (verdict, _) = trial.run(&problem, attempt.clone(), takers.clone()).unwrap();
         assert!(matches!(verdict, Verdict::Answer(it) if it.checksum == alone.checksum), "seed {seed}");
         assert!(takers.0.get() > 0);
+    }
+}
+
+/// Counts the finest patches that nodes have borrowed, and those of them that were sent kriging weights.
+#[derive(Clone)]
+struct Borrowers(Arc<LikelihoodGraph>, Rc<Cell<[usize; 2]>>);
+
+impl Spy for Borrowers {
+    fn before(&self, node: Node, stint: &mut Stint<Kernels>) {
+        if stint.tile.class == Class::Patch && self.0.home(stint.tile).node != node {
+            let [borrowed, sent] = self.1.get();
+            self.1.set([borrowed + 1, sent + usize::from(!stint.steps[0].operands.is_empty())]);
+        }
+    }
+}
+
+/// One node has nearly all the work, so the others are idle from the start.
+#[test]
+fn a_borrower_is_sent_kriging_weights_and_gets_the_same_bits_whatever_the_gang_loses() {
+    let model = Model::matern(1.0, 2.0, 0.5, 0.05);
+    let place = |[x, y]: [f64; 2]| format!("{},{},{}", 16.0 * x, y / 4.0, (1e4 * y).fract() / 1e2);
+    let (problem, attempt) = (reshaped(model, 3_001, place, "x,y,z"), multiscale(Request::at(model), 3, 32));
+    let (alone, mut trial) =
+        (Trial::on(1).answer(&problem, attempt.clone()), Trial { is_cold: true, ..Trial::on(4) });
+    trial.gang.shares = &[1, 1_000, 1, 1];
+    (trial.cluster.limits.borrowing_reach, trial.cluster.limits.open_tiles) = (2, 256);
+    trial.cluster.latency = 100;
+    let graph = Evaluation::new(&problem, attempt.clone(), trial.gang).unwrap().graph();
+    let run = |trial: &Trial| {
+        let borrowers = Borrowers(graph.clone(), Rc::default());
+        let (verdict, measures) = trial.run(&problem, attempt.clone(), borrowers.clone()).unwrap();
+        assert!(matches!(verdict, Verdict::Answer(it) if it.checksum == alone.checksum));
+        (borrowers.1.get(), measures.elapsed)
+    };
+    let ([borrowed, sent], elapsed) = run(&trial);
+    assert!(sent > 0, "none of {borrowed} borrowed patches was sent weights");
+    for seed in 0..4 {
+        run(&Trial { faults: Faults::draw(seed, 4, elapsed), ..trial.clone() });
     }
 }
 

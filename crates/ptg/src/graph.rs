@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Home, Slice};
 
 /// The finished tiles that one task depends on.
-pub type Inputs<G> = ArrayVec<<G as Graph>::Tile, 2>;
+pub type Inputs<G> = ArrayVec<<G as Graph>::Tile, MAX_INPUTS>;
 
 /// The copies that one task reads: each input, in as many forms as it needs.
 pub type Reads<G> = ArrayVec<Read<G>, MAX_READS>;
@@ -20,6 +20,9 @@ pub type Read<G> = (<G as Graph>::Tile, Form<<G as Graph>::Format>);
 /// Priorities from this one up are routine. Smaller ones are on the critical path: their inputs are sent
 /// unasked as soon as they are finished, by the owner itself, and ahead of other transfers.
 pub const ROUTINE: u64 = 1 << 63;
+
+/// The most tiles that one task can depend on.
+pub const MAX_INPUTS: usize = 4;
 
 /// The most copies that one task can read.
 pub const MAX_READS: usize = 6;

@@ -12,7 +12,9 @@ pub mod sim;
 mod slice;
 
 pub use engine::{Cellar, Engine, Limits, Room, Stall};
-pub use graph::{Form, Graph, Inputs, Kernel, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint};
+pub use graph::{
+    Form, Graph, Inputs, Kernel, MAX_INPUTS, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint,
+};
 pub use placement::{Grid, Handover, Home, Node, Ownership, USUAL_STRANDS, calls_for_spares};
 pub use protocol::{Action, Note, Order};
 pub use slice::Slice;

@@ -135,10 +135,10 @@ impl<S: Source> TaskClass<2> for Cholesky<S> {
     fn inputs(&self, [i, j]: [usize; 2], step: usize) -> Inputs {
         match step.checked_sub(1) {
             None => match self.source.shields().and_then(|shields| shields.phase(j)) {
-                Some(phase) => [i, j].map(|row| Class::Outline.at([row, phase])).into(),
+                Some(phase) => [i, j].map(|row| Class::Outline.at([row, phase])).into_iter().collect(),
                 None => inputs(self.source.input([i, j])),
             },
-            Some(k) if k < j => [l(i, k), l(j, k)].into(),
+            Some(k) if k < j => [l(i, k), l(j, k)].into_iter().collect(),
             Some(k) if k == j && self.is_compressed([i, j]) => Inputs::new(),
             Some(_) => inputs((i > j).then(|| l(j, j))),
         }

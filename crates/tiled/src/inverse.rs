@@ -312,8 +312,8 @@ impl<S: Differentiable> TaskClass<2> for Traces<S> {
 
     fn inputs(&self, at: [usize; 2], step: usize) -> Inputs {
         match self.part(at, step) {
-            Some(([i, j], Part::Product { k })) => [u(i, k), u(j, k)].into(),
-            Some((tile, Part::Probe)) => tile.map(|t| Class::Drawn.at([t])).into(),
+            Some(([i, j], Part::Product { k })) => [u(i, k), u(j, k)].into_iter().collect(),
+            Some((tile, Part::Probe)) => tile.map(|t| Class::Drawn.at([t])).into_iter().collect(),
             Some((tile, Part::Measure)) => self.system.inverse_inputs(tile),
             None => Inputs::new(),
         }

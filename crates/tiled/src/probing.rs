@@ -190,7 +190,7 @@ impl<S: System> Sweep for Check<S> {
     }
 
     fn measured_with(&self, t: usize) -> Option<Inputs> {
-        Some([Class::Whiten.at([t]), Class::Back.at([t])].into())
+        Some([Class::Whiten.at([t]), Class::Back.at([t])].into_iter().collect())
     }
 
     fn measure(&self, t: usize, Block { vectors, checksum, log_pivots }: Block, operands: &[Held]) -> Ran {

@@ -249,7 +249,7 @@ impl<S: Sweep> TaskClass<3> for Parts<S> {
         match self.task(at, step) {
             PartTask::Multiply { k } => self.0.sweep.product_inputs(t, k),
             PartTask::Eliminate { k } => {
-                [Class::Factor.at([t.max(k), t.min(k)]), S::BLOCK.at([k, batch])].into()
+                [Class::Factor.at([t.max(k), t.min(k)]), S::BLOCK.at([k, batch])].into_iter().collect()
             }
             PartTask::Close => Inputs::new(),
         }

@@ -15,7 +15,7 @@ impl Differentiable for Generated {
     }
 
     fn inverse_inputs(&self, at: [usize; 2]) -> Inputs {
-        at.map(|t| Class::Back.at([t])).into()
+        at.map(|t| Class::Back.at([t])).into_iter().collect()
     }
 
     fn measure_inverse(

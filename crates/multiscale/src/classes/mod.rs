@@ -6,7 +6,7 @@
 //! | `HaloWeights`    | span                | the slice that the node wants | nothing: the node keeps it with the basis  |
 //! | `Branch`         |                     |                               | the basis and the data under a top cell    |
 //! | `Halo`           | branch              | the slice that the node wants | nothing: the node keeps it with the basis  |
-//! | `Patch`          |                     |                               | the columns of `U` for some blocks         |
+//! | `Patch`          |                     | any `Weights` that it lacks   | the columns of `U` for some blocks         |
 //! | `PatchProbes`    |                     | its `Patch`                   | those columns times `[w G]`                |
 //! | `SentProbes`     |                     | its `PatchProbes`             | the part of those on other nodes' spans    |
 //! | `Band`           |                     |                               | the near pairs of cells above a patch      |

@@ -1,11 +1,11 @@
-//! The regressions of a patch of blocks. They read no tile.
+//! The regressions of a patch of blocks. They read no tile but for any kriging weights.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use check::Sums;
 use geometry::Hierarchy;
-use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, finish, inputs};
+use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, finish, inputs};
 use graph::{Class, Patch, Stage, Summary};
 use itertools::Itertools;
 use problem::predictors::Choice;
@@ -14,6 +14,7 @@ use tile::{Original, Precision, QUADS_IN_PANEL};
 
 use super::band::{self, gathered};
 use super::columns::{announced, pack};
+use super::weights::{self, Intake};
 use crate::context::Context;
 use crate::regress::{Regressor, Workspace};
 use crate::shape::Shape;
@@ -46,6 +47,10 @@ pub(crate) fn early_share(shape: &Shape) -> f64 {
 
 fn is_early(shape: &Shape, patch: usize) -> bool {
     early_and_late(shape, shape.home_of_patch(patch).node)[0].contains(&patch)
+}
+
+fn is_late(shape: &Shape, patch: usize) -> bool {
+    is_finest(shape, patch) && !is_early(shape, patch)
 }
 
 /// A node's patches in order of [rank]. All levels above level 1 wait for what that hands up, so it follows the early patches,
@@ -81,7 +86,8 @@ pub(super) fn progress(shape: &Shape, patch: usize) -> f64 {
 }
 
 impl TaskClass<1> for Patches {
-    type Task = ();
+    /// The kriging weights that the node lacks.
+    type Task = Vec<Intake>;
     type State = ();
 
     const CLASS: Class = Class::Patch;
@@ -106,18 +112,23 @@ impl TaskClass<1> for Patches {
         1
     }
 
-    fn inputs(&self, at: [usize; 1], _: usize) -> Inputs {
-        let (level, node) = (self.0.shape.patch(at[0]).0, self.home(at).node);
-        let reads_halo = level == 1 || is_early(&self.0.shape, at[0]);
-        inputs(if reads_halo { super::weights::gathered(&self.0, node) } else { gathered(0, level, node) })
+    fn inputs(&self, at @ [patch]: [usize; 1], _: usize) -> Inputs {
+        let (level, node) = (self.0.shape.level_of(patch).0, self.home(at).node);
+        match level {
+            _ if is_late(&self.0.shape, patch) => weights::of_patch(&self.0, patch),
+            0 | 1 => inputs(weights::gathered(&self.0, node)),
+            _ => inputs(gathered(0, level, node)),
+        }
     }
 
-    fn plan(&self, _: [usize; 1], _: usize, _: &[&Summary]) -> Plan<()> {
-        Plan::RunOn((), Reads::new())
+    fn plan(&self, [patch]: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
+        let lacking = is_late(&self.0.shape, patch).then(|| weights::lacking(&self.0, patch, inputs));
+        let (intakes, reads) = lacking.unwrap_or_default();
+        Plan::RunOn(intakes, reads)
     }
 
     fn may_lend(&self, at @ [patch]: [usize; 1]) -> bool {
-        is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
+        is_late(&self.0.shape, patch) || is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
     }
 
     /// Its readers live where it does, so it travels only to a node that has borrowed one of them.
@@ -125,7 +136,12 @@ impl TaskClass<1> for Patches {
         announced(summary).bytes
     }
 
-    fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), _: &[Step<()>]) -> Ran {
+    fn run(&self, node: &Node, [patch]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
+        steps[0]
+            .task
+            .iter()
+            .zip(steps[0].operands)
+            .try_for_each(|(intake, tile)| intake.adopt(&self.0, tile))?;
         let Context { setup, basis, shape, budget, matrix, .. } = &*self.0;
         let (level, blocks) = shape.patch(patch);
         let count = blocks.len();

@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 
 use super::chain::{Chain, Planned};
 use super::{Engine, Tile};
-use crate::graph::MAX_READS;
+use crate::graph::{MAX_INPUTS, MAX_READS};
 use crate::{Form, Graph, Kernel, Note, Order, Plan, ROUTINE, Read, Reads};
 
 impl<K: Kernel> Engine<K> {
@@ -137,7 +137,7 @@ impl<K: Kernel> Engine<K> {
                 chain.next = chain.after(index);
                 continue;
             }
-            let summaries: ArrayVec<_, 2> =
+            let summaries: ArrayVec<_, MAX_INPUTS> =
                 inputs.iter().map_while(|&input| self.catalog.get(input)).collect();
             if summaries.len() < inputs.len() {
                 let reads_ahead = summaries.first().is_some_and(|it| self.graph.reads_ahead(tile, index, it));
