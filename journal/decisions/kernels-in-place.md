@@ -42,7 +42,7 @@ The spilt sums were found by searching the program's disassembly for short loops
 
 **Dropping a cell's highest degrees.** A series kept all products of two terms whose degrees add up to less than its order. Those of one total degree `n` are in proportion to the binomial coefficients, so a product that has all of it from one cell is about
 `2ⁿ` times smaller than their sum. The proof of Lemma 38(a) bounds each pair of degrees, so these are dropped and charged, up to a fifth of the tolerance for each cell. By an estimate for equal cells, order 13 then reads the moments below degree 11, and order 20 those below 14.
-The expansions' share of the bound went from 0.055 to 0.056.
+The expansions' share of the bound went from 0.055 to 0.056. On smooth roads it grew by a fifth, so each cell [now has a twentieth](../runs/later-paths-against-2bd36ceb.md#the-roads).
 
 ## The new profile
 

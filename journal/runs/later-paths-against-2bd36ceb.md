@@ -2,7 +2,7 @@
 
 > Core-seconds and peak memory with AVX2, on fresh seeds, with both programs taking each point in turn.
 
-**Later points take about 1.1 times less, so the targets are missed. One stretch of roads takes half as long again, and 1.7 times the memory.** That loss is older than 49cfcac6 ([below](#the-roads)). The two programs' answers agree.
+**Later points take about 1.1 times less, so the targets are missed. One stretch of roads takes half as long again, and 1.7 times the memory.** That loss is older than 49cfcac6, and has [since been mended](#the-roads). The two programs' answers agree.
 
 These figures include the rough witnesses, which were [then removed](rough-witnesses-and-couplings.md). They were thought to gain about 3%, and the program without them was not timed.
 
@@ -146,12 +146,26 @@ The cubes and the early stations took further attempts, equally many with both p
 | Peak MiB | 2,578 | 4,110 | 4,111 |
 | With the sites rotated: the second point's bound, and peak MiB | 4.995e-9, 999 | | 3.15e-9, 1,996 |
 
-So the loss came between 2bd36ceb and 49cfcac6, and is not mended. The first bound is 7% larger for the same flops, with the sites rotated too, and the old program only just passes.
+So the loss came between 2bd36ceb and 49cfcac6. The first bound is 7% larger for the same flops, with the sites rotated too, and the old program only just passes.
 **The cause is 474f450e,** which [drops each cell's highest degrees](../decisions/kernels-in-place.md) from a series. Each side may add a fifth of the pair's tolerance on top of it (`OF_A_SIDE`).
 With that share at zero, a build of 1aee500a had a first bound of 3.22e-9, and after the second point a peak of 2,474 MiB. The third point was not run.
 Without the rounding of pairs to a step, or of moments, the first bound stayed at 3.43e-9 or 3.44e-9.
 
-A share of zero would give back that commit's gain, which was about a seventh of the series' time. Dropping only within what the order has left of the tolerance might keep some of it. Neither was tried on other data.
+**The mend.** The expansions take far more than their share of the bound here, so the probes have little room. A little less of it doubles their number, and a second pass with 254 takes the time and the memory.
+
+| What the two cells' highest degrees may add, each | The expansions' term at the first point, in tolerances | Probes of the second pass at the next | Peak MiB |
+|---|---|---|---|
+| a fifth of the tolerance, on top of it | 0.245 | 254 | 4,485 |
+| at most a fifth, and only what the order has left | 0.234 | 254 | 4,603 |
+| nothing, as in 2bd36ceb | 0.200 | 126 | 2,641 |
+| **a twentieth, and the order gets nine tenths** | 0.196 | 126 | 2,681 |
+
+*Wrong guess:* that keeping within the tolerance would be enough. The order alone uses about half of it in the mean, so filling the rest adds nearly as much as before.
+
+With the last row, a `quick` build took turns with 2bd36ceb, once, with AVX2 on a busy machine. The three points took 40, 62 and 167 core-seconds against 48, 77 and 180, and the peak was 2,858 MB against 2,793. The third took a second attempt with both.
+This case is still near that step in the probes, since the policy never aims the expansions tighter than at first.
+
+Three stretches of 20 points on the sphere, at 20,000 sites, gained 1.46, 1.11 and 1.03 (`bench/paths.py --seed 7301 --sites 20000 --start 0.2 --points 20 sphere`, and the next two seeds). Their peaks were 530, 534 and 420 MB, against 713, 540 and 375.
 
 ## What this cannot show
 
