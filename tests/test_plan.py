@@ -62,3 +62,11 @@ def test_a_layer_in_time_is_admitted_where_a_solid_would_not_fit(tmp_path):
 @pytest.mark.parametrize("count, nodes, was_answered", [(10**7, 64, True), (25 * 10**6, 116, True), (10**8, 491, True), (10**8, 248, False)])
 def test_the_plan_agrees_with_the_largest_runs(count, nodes, was_answered):
     assert printed("plan", "--sites", count, "--nodes", nodes)["fits_in_memory"] == was_answered
+
+
+@pytest.mark.parametrize(
+    "count, memory, fits", [(800_000, "4GiB", True), (2_200_000, "10649MiB", False), (2_200_000, "12GiB", True)]
+)
+def test_a_lone_node_is_asked_for_what_its_gradient_was_measured_to_take(count, memory, fits):
+    plan = printed("plan", "--sites", count, "--nodes=1", "--threads=4", "--gradient", "--memory", memory)
+    assert plan["fits_in_memory"] == fits

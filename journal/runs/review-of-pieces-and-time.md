@@ -1,6 +1,6 @@
 # A review of predictors in pieces, of models in time, and of admission at millions of sites
 
-> No wrong answer. Admission refused layers in time that fit, which is mended. A lone node's forecast is too low at 2.2 million sites, as it was before.
+> No wrong answer. Admission refused layers in time that fit, which is mended. A lone node's forecast is too low at 2.2 million sites, as it was before; [that is mended since](../bugs/lone-node-outgrows-its-plan.md).
 
 Someone who wrote none of it read the changes and ran 153dc466 on local nodes, on a machine with several times as many busy threads as cores. Each run was made once.
 

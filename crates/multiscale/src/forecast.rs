@@ -48,7 +48,12 @@ const EARLY_COPIES: f64 = 3.0;
 const LATE_COPIES: f64 = 2.0;
 /// A lone node frees the products by patch, and each span's product as its residuals are made. So it has only these.
 const LONE_COPIES: f64 = 1.5;
-/// The share of the factor and of those copies that it has while the upper levels need their near pairs.
+/// Its products were measured to take this much more for each site, without derivatives and with them, since the pilot asks
+/// for more probes and the derivatives' packages come on top. See `journal/bugs/lone-node-outgrows-its-plan.md`.
+const LONE_EXCESS_BYTES: [f64; 2] = [400.0, 800.0];
+/// The excess of so many sites fits in what a node sets aside for other purposes.
+const SITES_WITH_SLACK: f64 = 800e3;
+/// The share of the factor and of its copies that it has while the upper levels need their near pairs.
 const UPPER_SHARE: f64 = 1.0 / 3.0;
 /// Those pairs: a full window of the first level, with its tables.
 const MOST_LONE_PAIRS: f64 = 565e6;
@@ -174,7 +179,8 @@ pub(super) fn spared_alone(shape: &Shape, vectors: usize, generated: usize, thre
     let of_derivatives = of_derivatives(shape, vectors, generated);
     let in_a_gang = factor + EARLY_COPIES * copy + ((LATE_COPIES + kept) * copy).max(pairs);
     let regressing = UPPER_SHARE * (factor + LONE_COPIES * copy) + pairs.min(MOST_LONE_PAIRS) + workspace;
-    let multiplying = factor + (LONE_COPIES + kept) * copy;
+    let excess = LONE_EXCESS_BYTES[usize::from(generated > 0)] * (n - SITES_WITH_SLACK).max(0.0);
+    let multiplying = factor + (LONE_COPIES + kept) * copy + excess;
     // A node that holds this much has about so many further workspaces.
     let further =
         (threads as f64 - 1.0).min((regressing + BASIS_BYTES * n) / 2.0 / WORKSPACE_BYTES as f64 + 1.0);
