@@ -74,4 +74,6 @@ The new bugs are [a deaf leader](../bugs/deaf-leader.md) and [a port that closes
 - **The node:** its files, its HTTP and its runs. So clusters of one and receipts are not, either.
 - Wrong clocks, zones, bandwidth, and races between threads.
 
+[What covers those disks](../runs/wrong-answers-and-the-simulator.md#bad-disks) instead, and the old bugs put back once more, are in a later check.
+
 Cost: a second build of `ledger` and what it needs, and about two seconds of a core for each seed.
