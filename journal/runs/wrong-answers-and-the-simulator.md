@@ -104,6 +104,8 @@ Its disk calls have no seam either, and torn writes need a model of what a sync 
 | A hung disk | its `hung_disk`, and nine cases | the file system is frozen |
 | Erasure under an old ledger | `test_set_aside.py` | scripted scenes |
 
+With the fixes above, the checker kept 24 of 24 promises on the fresh seed 80841: five nodes, 3,063 saved results, a read-only start, a torn file, a full disk, a blackout, and each disk replaced in turn.
+
 **Not covered:**
 
 - A failure does not repeat. The checker's seed fixes its faults, but not their timing.
