@@ -1,5 +1,6 @@
 //! What the owner of a finished tile announces to its readers, who plan their tasks from it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use check::Sums;
@@ -66,6 +67,10 @@ pub enum Summary {
     Numbers(Arc<[f64]>),
     /// What each of the far field's two operators needs of the vectors on one part of its tree.
     Packages(Arc<[farfield::Contents; 2]>),
+    /// For each tile that a span's product may read, where a bundle has the fine operator's part of it, and any package's contents.
+    Bundle(Arc<[(Range<usize>, farfield::Contents)]>),
+    /// What the far field's product on one span may be off by.
+    Errors(Arc<Sealed<farfield::Errors>>),
     /// The check's sums over one block, or over all.
     Sums(Arc<Sealed<Sums>>),
     /// A node's counters, what its tasks took, and whether all that it took on trust was intact after its last use.

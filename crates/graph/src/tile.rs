@@ -81,9 +81,12 @@ classes! {
     Share [span, node] "check" "share {node} of the products of span {span}";
     SolutionSize [span] "product" "the size of the solution on span {span}";
     Tolerances [] "product" "the far field's tolerances";
+    Preparation [part, span] "product" "part {part} of the preparation for the packages on span {span}";
     Package [matrix, part] "product" "the packages of part {part} for matrix {matrix}";
     Export [matrix, part, node] "product" "what node {node} reads of part {part} for matrix {matrix}";
     Distant [matrix, part] "product" "the pairs of part {part} for matrix {matrix}";
+    Bundle [matrix, span] "product" "what the fine product with matrix {matrix} on span {span} reads";
+    FineProduct [span] "product" "the fine product on span {span}";
     SpanProduct [matrix, span] "product" "the product with matrix {matrix} on span {span}";
 
     KrigePart [t, part, batch] "krige" "part {part} of block {t} of kriging sweep {batch}";
@@ -148,7 +151,7 @@ impl Class {
         let of_the_factor = [Factor, Outline, Weights, Branch, Patch, Band, Coarse, ExtendedFactor, Round];
         let of_the_check =
             [Whiten, Back, Check, Probes, Product, Share, SpanProduct, PatchCheck, ExtendedProduct];
-        let parts = [WhitenPart, BackPart, CheckPart, KrigePart, PatchProbes, Package, Distant];
+        let parts = [WhitenPart, BackPart, CheckPart, KrigePart, PatchProbes, Package, Distant, FineProduct];
         let of_residuals = [SolutionSize, Residual, SpanSums];
         let of_rounding = [Form, EntryErrors, Retrace];
         let of_queries = [Inverse, InverseTrace, PatchTrace, DerivativeForm, Krige, Kriged, MapBatch];

@@ -467,7 +467,8 @@ fn a_lost_or_doubled_product_of_distant_spans_is_caught() {
 }
 
 /// The classes of the far field that have data.
-const FAR_FIELD: [Class; 4] = [Class::Package, Class::Export, Class::Distant, Class::SpanProduct];
+const FAR_FIELD: [Class; 6] =
+    [Class::Package, Class::Export, Class::Distant, Class::Bundle, Class::FineProduct, Class::SpanProduct];
 
 /// The sites of five spans, which are the fewest among which a union of two has a pair of its own.
 const WITH_UNIONS: usize = 2_200;

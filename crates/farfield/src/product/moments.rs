@@ -108,6 +108,13 @@ pub(super) struct Known<'a> {
 #[derive(Default)]
 pub(super) struct Made((Runs, Doubles), FxHashMap<Id, Arc<Expansion>>);
 
+impl Made {
+    /// The rows that were gathered.
+    pub fn into_rows(self) -> Doubles {
+        self.0.1
+    }
+}
+
 impl<'a> Known<'a> {
     /// With what was `made` from this package before, and nothing more.
     pub fn with(operator: &'a Operator, package: Package<'a>, made: Made, vectors: &'a dyn Vectors) -> Self {
@@ -194,11 +201,6 @@ impl<'a> Known<'a> {
     /// Lets go of the package.
     pub fn into_made(self) -> Made {
         Made(self.gathered, self.made)
-    }
-
-    /// The rows that were gathered.
-    pub fn into_rows(self) -> Doubles {
-        self.gathered.1
     }
 
     /// Makes the wanted moments in a cluster, and its own to the `outer` degrees at least.

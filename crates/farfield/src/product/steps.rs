@@ -22,13 +22,13 @@ const HANDED_OVER: usize = 256;
 /// The same for the values in space and time, where a site is in hundreds of blocks of entries.
 const HANDED_OVER_IN_TIME: usize = 1_536;
 
-/// A region's product by the pairs within it.
+/// A region's product by the pairs within it, and perhaps by those with other regions.
 pub struct Begun {
     region: usize,
     /// Its vectors and their moments.
     own: Made,
     /// The pairs that are left.
-    across: Vec<Pair>,
+    left: Vec<Pair>,
     y: Doubles,
     /// The polynomials that are yet to be added to `y`.
     by_cluster: FxHashMap<Id, Expansion>,
@@ -145,7 +145,7 @@ impl Operator {
         let is_own = |side: &Side| side.0.part() == region;
         let read = self.sides_read(region, &pairs).filter(is_own).chain([(Id::of_part(region), None)]);
         let (wanted, mut sources) = (self.written(region, &pairs), self.known_by_part(read, vectors));
-        let (within, across): (Vec<_>, _) = pairs.into_iter().partition(|it| it.sides.iter().all(is_own));
+        let (within, left): (Vec<_>, _) = pairs.into_iter().partition(|it| it.sides.iter().all(is_own));
         let (mut polynomials, mut y) =
             (self.polynomials(&wanted), Doubles::zeros(self.tree.run(region).len() * self.width));
         self.multiply_pairs(
@@ -156,21 +156,25 @@ impl Operator {
             &mut charges,
         );
         let own = sources.remove(&region).expect("it reads its own sites").into_made();
-        Begun { region, own, across, y, by_cluster: polynomials.by_cluster, wanted, charges }
+        Begun { region, own, left, y, by_cluster: polynomials.by_cluster, wanted, charges }
     }
 
-    /// The rest of it.
-    pub fn complete<'a>(
-        &self,
-        Begun { region, own, across, mut y, by_cluster, wanted, mut charges }: Begun,
-        vectors: &dyn Vectors,
-        distant: &dyn Fn(usize) -> &'a [f64],
-    ) -> Option<Product> {
+    /// The second part: the pairs with other regions. It reads nothing of a union, which would have come up the tree from node to node.
+    pub fn cross(&self, begun: Begun, vectors: &dyn Vectors) -> Begun {
+        self.go_on(begun, vectors, |pair| pair.sides.iter().all(|side| !self.tree.is_union(side.0)))
+    }
+
+    /// Multiplies by some of the pairs that are left.
+    fn go_on(&self, begun: Begun, vectors: &dyn Vectors, is_due: impl Fn(&Pair) -> bool) -> Begun {
+        if !begun.left.iter().any(&is_due) {
+            return begun;
+        }
+        let Begun { region, own, left, mut y, by_cluster, wanted, mut charges } = begun;
+        let (across, left): (Vec<_>, _) = left.into_iter().partition(is_due);
         let others = self.sides_read(region, &across).filter(|side| side.0.part() != region);
         let mut sources = self.known_by_part(others, vectors);
         sources.insert(region, Known::with(self, vectors.package(region), own, vectors));
         let mut polynomials = Polynomials { by_cluster, ..self.polynomials(&wanted) };
-        self.inherit((region, 0), distant, &mut polynomials, &mut charges);
         self.multiply_pairs(
             (region, 0),
             &across,
@@ -178,11 +182,26 @@ impl Operator {
             (&mut polynomials, &mut y),
             &mut charges,
         );
+        let own = sources.remove(&region).expect("it was just put in").into_made();
+        Begun { region, own, left, y, by_cluster: polynomials.by_cluster, wanted, charges }
+    }
+
+    /// All that is left of it.
+    pub fn complete<'a>(
+        &self,
+        begun: Begun,
+        vectors: &dyn Vectors,
+        distant: &dyn Fn(usize) -> &'a [f64],
+    ) -> Option<Product> {
+        let Begun { region, own, mut y, by_cluster, wanted, mut charges, .. } =
+            self.go_on(self.cross(begun, vectors), vectors, |_| true);
+        let mut polynomials = Polynomials { by_cluster, ..self.polynomials(&wanted) };
+        self.inherit((region, 0), distant, &mut polynomials, &mut charges);
         polynomials.hand_down(Id::of_part(region), None, &mut y);
         let (errors, run) = (self.errors(region, &mut charges)?, self.tree.run(region));
         let rows = |id: Id| if self.tree.is_union(id) { 0..run.len() } else { self.tree.within_region(id) };
         let squares = charges.iter().map(|(&id, it)| (rows(id), [it.squares, it.rounded_squares])).collect();
-        Some(Product { x: sources.remove(&region)?.into_rows(), y, errors, squares })
+        Some(Product { x: own.into_rows(), y, errors, squares })
     }
 
     /// The clusters of a region that its pairs, and the unions above it, give polynomials to.

@@ -12,13 +12,20 @@
 //! |----------------|-----------------|---------------------------------------|-------------------------------------------|
 //! | `SolutionSize` |                 | its `Probes`                          | the solution's size, and the vectors' sums |
 //! | `Tolerances`   | span            | that size                             | what each operator may be off by          |
+//! | `Preparation`  |                 |                                       | nothing: the node keeps plans and tables  |
 //! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters   |
 //! | `Export`       | source          | its `Package` and its `Probes`        | what one other node reads of a part       |
 //! | `Distant`      | source          | `Export`s, or `Package`s and `Probes` | what its pairs give to a union            |
-//! | `SpanProduct`  | source          | likewise, and each `Distant` above    | `Sigma X` on a span, and the witness      |
+//! | `Bundle`       | source          | likewise, and each `Distant` above    | what the fine product reads of those      |
+//! | `FineProduct`  |                 | its `Bundle`                          | the fine product on a span                |
+//! | `SpanProduct`  | source          | as a `Bundle`, and any `FineProduct`  | `Sigma X` on a span, and the witness      |
+//!
+//! Only [a few spans](FarField::lends) have a `Bundle` and a `FineProduct`. On the others one task takes both products.
 
+mod loans;
 mod matrix;
 mod packages;
+mod preparation;
 mod products;
 mod regions;
 mod sources;
@@ -47,6 +54,9 @@ use super::{Operator, Spans, mean_fit, numbers};
 /// The covariance is centred if the sites are at most this many ranges across. Beyond that most entries are nearer to
 /// zero than to the sill, and many can be dropped.
 const MOST_RANGES: f64 = 16.0;
+
+/// A node's [last spans](FarField::last_spans) have at most so many sites.
+const LAST_SITES: usize = 32_768;
 
 /// The product by the far field, for one attempt.
 #[derive(Clone)]
@@ -107,7 +117,8 @@ impl FarField {
     /// operator's error counts in proportion to that.
     pub fn for_second_pass(self, setup: Arc<Setup>) -> Self {
         let aim = Aim { squared_norm: 100.0 * self.aim.squared_norm, ..self.aim };
-        Self { setup, aim, keeps_terms: false, ..self }
+        let sources = self.sources.iter().map(|_| OnceLock::new()).collect();
+        Self { setup, aim, keeps_terms: false, sources, ..self }
     }
 
     /// The most bytes that one step reads from another node. An export never has more rows than its span has sites.
@@ -130,6 +141,17 @@ impl FarField {
         let (spans, regions) = (self.spans.of_node(node), self.tree().regions());
         spans.start.min(regions)..spans.end.min(regions)
     }
+
+    /// The spans on which a member of a gang spends memory to wait less. A second pass has none. No bit depends on it.
+    fn last_spans(&self, node: usize) -> Range<usize> {
+        let (own, waits) = (self.regions_of(node), self.spans.nodes > 1 && self.setup.deflated == 0);
+        own.end - own.len().min(if waits { LAST_SITES / self.spans.size } else { 0 })..own.end
+    }
+
+    /// The spans whose fine products are tiles of their own. Their node leaves those to the end, and idle nodes may borrow them.
+    fn lends(&self, node: usize) -> Range<usize> {
+        if farfield::Operator::are_few(self.setup.data_vectors()) { self.last_spans(node) } else { 0..0 }
+    }
 }
 
 impl Operator for FarField {
@@ -138,9 +160,12 @@ impl Operator for FarField {
         mean_fit::add_to(graph, &self.setup, &self.regions.order, self.spans);
         graph.add(tolerances::SolutionSizes(self.clone()));
         graph.add(tolerances::Tolerances(self.clone()));
+        graph.add(preparation::Preparations(matrices.clone()));
         graph.add(Collecting(packages::Packages(matrices.clone())));
         graph.add(Collecting(packages::Exports(matrices.clone())));
         graph.add(Collecting(products::Distant(matrices.clone())));
+        graph.add(Collecting(loans::Bundles(matrices.clone())));
+        graph.add(loans::FineProducts(matrices.clone()));
         graph.add(Collecting(products::Products(matrices)));
         (0..self.tree().regions()).map(|span| Class::SpanProduct.at([0, span])).collect()
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use farfield::{Begun, Contents, Operator, Package, Vectors, Watched};
+use farfield::{Begun, Contents, Operator, Package, Product, Vectors, Watched};
 use graph::class::{Inputs, Node, Plan, Ran, Read, Reads, Step, TaskClass, inputs, whole};
 use graph::faults::{self, Place};
 use graph::{Class, Failure, Held, Summary, Tile};
@@ -13,7 +13,6 @@ use itertools::Itertools;
 use ptg::{Form, Home, ROUTINE};
 use tile::{PANEL, Precision};
 
-use super::matrix::Phase;
 use super::{Matrices, Matrix};
 
 /// A tile that a task may read.
@@ -25,22 +24,41 @@ pub(super) enum Source {
     Probes(usize),
     /// What its pairs give to a union.
     Distant(usize),
-    /// No tile. It is the step at which a product [begins](Collector::begin), with the sources before it.
-    Beginning,
+    /// The fine product on a span, if that is a tile of its own.
+    Fine(usize),
+    /// No tile. At this step the rough product [advances](Collector::advance), with the sources before it.
+    Milestone(Milestone),
+}
+
+/// How far a span's rough product goes while it waits for further sources.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Milestone {
+    /// It has the pairs within the span.
+    Begun,
+    /// And those with other regions.
+    Crossed,
+    /// And all that comes from unions.
+    Complete,
+}
+
+/// A rough product at one of those.
+pub(super) enum Rough {
+    Begun(Begun),
+    Complete(Product),
 }
 
 pub(super) enum Task {
     Keep(Source, Summary),
     /// With these tolerances, like the next.
-    Begin(Arc<[f64]>),
+    Advance(Milestone, Arc<[f64]>),
     Finish(Arc<[f64]>),
 }
 
-/// The tiles that a chain has been given, and any products that it has begun.
+/// The tiles that a chain has been given, and any product that it has begun.
 #[derive(Default)]
 pub(super) struct Kept {
     tiles: BTreeMap<Source, (Summary, Held)>,
-    pub begun: Option<[Begun; 2]>,
+    pub rough: Option<Rough>,
 }
 
 /// The chain of one tile.
@@ -66,13 +84,14 @@ pub(super) trait Chain {
     fn tile(&self, source: Source) -> Option<Tile> {
         let Matrix { field, index, .. } = self.matrix();
         Some(match source {
-            Source::Beginning => return None,
+            Source::Milestone(_) => return None,
             Source::Packages(part) if field.home(part).node == self.node() => {
                 Class::Package.at([*index, part])
             }
             Source::Packages(part) => Class::Export.at([*index, part, self.node()]),
             Source::Probes(span) => Class::Probes.at([span]),
             Source::Distant(union) => Class::Distant.at([*index, union]),
+            Source::Fine(span) => Class::FineProduct.at([span]),
         })
     }
 
@@ -85,7 +104,7 @@ pub(super) trait Chain {
     /// Fails unless it has `kept` every tile that it reads before this `step`.
     fn check(&self, kept: &Kept, step: usize, tolerances: &[f64]) -> Result<(), Failure> {
         let is_missing = |step| {
-            let source = self.source_of(step).filter(|&it| it != Source::Beginning);
+            let source = self.source_of(step).filter(|it| !matches!(it, Source::Milestone(_)));
             source.is_some_and(|it| !kept.tiles.contains_key(&it)) && !self.skips(step, tolerances)
         };
         if (0..step).any(is_missing) { Err(Failure::Damaged) } else { Ok(()) }
@@ -113,7 +132,7 @@ pub(super) trait Collector<const N: usize>: Send + Sync + 'static {
         let (matrix, part) = (&self.matrices()[at[0]], at[1]);
         let regions = matrix.field.tree().regions();
         let last = matrix.field.tree().partners(part).iter().rfind(|&&partner| partner < regions);
-        matrix.rank(Phase::Product, last.copied().unwrap_or(0), 0)
+        matrix.rank_of_product(last.copied().unwrap_or(0))
     }
 
     fn is_private(&self) -> bool {
@@ -124,9 +143,9 @@ pub(super) trait Collector<const N: usize>: Send + Sync + 'static {
         false
     }
 
-    /// The step for [`Source::Beginning`], if the chain has one.
-    fn begin(&self, _: [usize; N], _tolerances: &[f64], _: &Kept) -> Option<[Begun; 2]> {
-        None
+    /// The step for a [`Source::Milestone`], if the chain has any.
+    fn advance(&self, _: [usize; N], _: Milestone, _tolerances: &[f64], _: &mut Kept) -> Result<(), Failure> {
+        Ok(())
     }
 
     /// The last step, once all that the chain reads is `kept`.
@@ -217,11 +236,10 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
             None if !chain.matrix().operators(tolerances).iter().any(|it| chain.is_wanted(it)) => {
                 Plan::Conclude(Summary::Nothing)
             }
-            Some(Source::Beginning) => Plan::RunOn(Task::Begin(tolerances.clone()), Reads::new()),
-            Some(source) if !chain.skips(step, tolerances) => {
-                Plan::RunOn(Task::Keep(source, summaries[1].clone()), whole(chain.tile(source)))
-            }
-            _ => Plan::Skip,
+            None => Plan::Skip,
+            Some(_) if chain.skips(step, tolerances) => Plan::Skip,
+            Some(Source::Milestone(to)) => Plan::RunOn(Task::Advance(to, tolerances.clone()), Reads::new()),
+            Some(source) => Plan::RunOn(Task::Keep(source, summaries[1].clone()), whole(chain.tile(source))),
         }
     }
 
@@ -235,9 +253,9 @@ impl<const N: usize, C: Collector<N>> TaskClass<N> for Collecting<C> {
                 Task::Keep(source, summary) => {
                     kept.tiles.insert(*source, (summary.clone(), step.operands[0].clone()));
                 }
-                Task::Begin(tolerances) => {
+                Task::Advance(to, tolerances) => {
                     self.0.chain(at).check(kept, step.index, tolerances)?;
-                    kept.begun = self.0.begin(at, tolerances, kept);
+                    self.0.advance(at, *to, tolerances, kept)?;
                 }
                 Task::Finish(tolerances) => {
                     self.0.chain(at).check(kept, step.index, tolerances)?;
@@ -254,6 +272,15 @@ impl Kept {
         &self.tiles[&source].1
     }
 
+    pub fn summary(&self, source: Source) -> Option<&Summary> {
+        self.tiles.get(&source).map(|it| &it.0)
+    }
+
+    /// What one of a matrix's `operators` gives to a union. More numbers may follow.
+    pub fn distant(&self, (operators, nth): (&[Operator; 2], usize), union: usize) -> &[f64] {
+        &self.tile(Source::Distant(union)).numbers().carried()[nth * operators[0].distant_numbers(union)..]
+    }
+
     /// The vectors of a matrix's rough operator, or of its fine one.
     pub fn vectors<'a>(&'a self, matrix: &'a Matrix, operator: usize) -> impl Vectors + 'a {
         OfOperator { kept: self, matrix, operator }
@@ -264,6 +291,16 @@ impl Kept {
 pub(super) fn listing(summary: &Summary) -> &[Contents; 2] {
     let Summary::Packages(listing) = summary else { unreachable!("this class announces packages") };
     listing
+}
+
+/// Shows a product's numbers to any test that spoils them.
+pub(super) fn expose(watched: Watched, numbers: &mut [f64]) {
+    let place = match watched {
+        Watched::Entries | Watched::Table => Place::Multiplied,
+        Watched::Weights => Place::Weights,
+        Watched::Values => Place::Values,
+    };
+    faults::expose(place, numbers);
 }
 
 struct OfOperator<'a> {
@@ -280,12 +317,7 @@ impl Vectors for OfOperator<'_> {
     }
 
     fn watch(&self, watched: Watched, numbers: &mut [f64]) {
-        let place = match watched {
-            Watched::Entries | Watched::Table => Place::Multiplied,
-            Watched::Weights => Place::Weights,
-            Watched::Values => Place::Values,
-        };
-        faults::expose(place, numbers);
+        expose(watched, numbers);
     }
 
     fn gather(&self, span: usize, sites: &[u32], rows: &mut [f64]) {

@@ -144,3 +144,47 @@ fn many_lost_questions_take_few_ticks_to_ask_again() {
     let ticks = (0..10 * POINTS).position(is_ready).expect("it comes to an end");
     assert!(ticks < POINTS / 5, "{ticks}");
 }
+
+/// Each of two nodes has the tile with its number. The first one's may be lent, and the second one's only fills time if this says so.
+struct Pastime(bool);
+
+#[rustfmt::skip]
+impl Graph for Pastime {
+    type Tile = usize;
+    type Summary = ();
+    type Format = ();
+    type Task = ();
+    fn nodes(&self) -> usize { 2 }
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = usize> + Send> { Box::new([node].into_iter()) }
+    fn home(&self, node: usize) -> Home { Home { node, strand: 0 } }
+    fn rank(&self, tile: usize) -> u64 { tile as u64 }
+    fn last_reader(&self, _: usize) -> u64 { 1 }
+    fn may_lend(&self, tile: usize) -> bool { tile == 0 }
+    fn fills_time(&self, tile: usize) -> bool { tile == 1 && self.0 }
+    fn priority(&self, tile: usize, _: u32) -> u64 { ROUTINE + tile as u64 }
+    fn steps(&self, _: usize) -> u32 { 1 }
+    fn inputs(&self, _: usize, _: u32) -> Inputs<Self> { Inputs::<Self>::new() }
+    fn plan(&self, _: usize, _: u32, _: &[&()]) -> Plan<Self> { Plan::Conclude(()) }
+    fn room(&self, _: &Read<Self>, (): &()) -> u64 { 0 }
+}
+
+impl Kernel for Pastime {
+    type Graph = Self;
+    type State = ();
+    type Data = ();
+
+    fn run(&self, _: Stint<Self>) -> Outcome<Self> {
+        Outcome::Finished((), None)
+    }
+}
+
+#[test]
+fn a_node_that_only_fills_time_asks_for_work_and_takes_it() {
+    for fills_time in [true, false] {
+        let limits = Limits { borrowing_reach: 1, ..LIMITS };
+        let mut engine = Engine::<Pastime>::new(Arc::new(Pastime(fills_time)), 1, limits);
+        assert_eq!(matches!(engine.actions().as_slice(), [Action::Tell(0, Note::Idle)]), fills_time);
+        engine.hear(0, Note::Lend(0));
+        assert_eq!(engine.take_stint().map(|stint| stint.tile), Some(usize::from(!fills_time)));
+    }
+}
