@@ -45,7 +45,7 @@ All of these figures are estimates.
 
 | Option | Why not |
 |---|---|
-| Lending a product | The borrower needs 6 to 9 MB. To send that takes the owner about as long as the product |
+| Lending a product | The borrower needs 6 to 9 MB. To send that takes the owner about as long as the product. Its fine part is [now lent](lent-products.md) |
 | A second partition | Each span that the two put on different nodes moves 2 MB, and most would |
 | Tolerances from the last point, and no list of strays | A late member's neighbours wait for it anyway. It saves four hops and lets idle nodes plan, for about 3%, and risks second attempts |
 | Keeping the rotated data, so that no branch is asked about | 900 parcels and about 2%. It needs seals of its own |

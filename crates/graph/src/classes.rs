@@ -186,10 +186,6 @@ impl Graph for LikelihoodGraph {
         self.class(tile).may_lend(tile)
     }
 
-    fn fills_time(&self, tile: Tile) -> bool {
-        tile.class == Class::Preparation
-    }
-
     fn is_portable(&self, tile: Tile) -> bool {
         tile.class.is_self_contained()
     }

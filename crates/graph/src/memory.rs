@@ -192,8 +192,8 @@ impl Allowance {
         self.stopped.get().is_some() || (self.pool.ceiling.resident)() > self.pool.ceiling.bytes
     }
 
-    /// Spares, and work that is done ahead, only save time. So they give way well before the ceiling would stop an attempt.
-    pub fn room_for_spares(&self) -> Room {
+    /// Spares only save time, so they give way well before the ceiling would stop an attempt.
+    pub(crate) fn room_for_spares(&self) -> Room {
         match (self.pool.ceiling.resident)() / self.pool.ceiling.bytes.div_ceil(100).max(1) {
             ..70 => Room::Ample,
             70..85 => Room::Tight,

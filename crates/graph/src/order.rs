@@ -33,8 +33,6 @@ pub enum Stage {
     Probes,
     /// What a product with the matrix needs first, such as the far field's packages.
     Packages,
-    /// Work for that product which needs no vectors, and so fills the waits before it.
-    Preparation,
     /// That product.
     Product,
     /// Each node's share of it, if it takes every entry.

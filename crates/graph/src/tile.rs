@@ -81,7 +81,6 @@ classes! {
     Share [span, node] "check" "share {node} of the products of span {span}";
     SolutionSize [span] "product" "the size of the solution on span {span}";
     Tolerances [] "product" "the far field's tolerances";
-    Preparation [part, span] "product" "part {part} of the preparation for the packages on span {span}";
     Package [matrix, part] "product" "the packages of part {part} for matrix {matrix}";
     Export [matrix, part, node] "product" "what node {node} reads of part {part} for matrix {matrix}";
     Distant [matrix, part] "product" "the pairs of part {part} for matrix {matrix}";

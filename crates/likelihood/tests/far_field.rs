@@ -11,7 +11,7 @@ use covariance::simulate::Case;
 use itertools::iproduct;
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Tile};
-use likelihood::{Answer, Kernels, Method, Problem, Product, Request, Verdict};
+use likelihood::{Answer, Evaluation, Kernels, Method, Problem, Product, Request, Verdict};
 use ptg::{Graph, Node, Outcome};
 
 /// By the far field, and by every entry.
@@ -90,65 +90,31 @@ fn products_begin_while_the_other_nodes_exports_are_on_their_way() {
     assert!(spy.count.get() >= 4, "{}", spy.count.get());
 }
 
-/// Lists each stint's node and tile, with how many panels and tables it has made.
+/// Lists the fine products, each with the node that has made it.
 #[derive(Clone, Default)]
-struct Stints {
-    made: Rc<Cell<usize>>,
-    all: Rc<RefCell<Vec<(Node, Tile, usize)>>>,
-}
+struct Makers(Rc<RefCell<Vec<(Tile, Node)>>>);
 
-impl Spy for Stints {
+impl Spy for Makers {
     fn after(&self, node: Node, tile: Tile, _: &mut Outcome<Kernels>) {
-        self.all.borrow_mut().push((node, tile, self.made.take()));
+        self.0.borrow_mut().extend((tile.class == Class::FineProduct).then_some((tile, node)));
     }
-}
-
-/// The bits of an attempt's answer, and its [`Stints`].
-fn watched(trial: &Trial, problem: &Problem, request: &Request) -> ([u64; 2], Vec<(Node, Tile, usize)>) {
-    let spy = Stints::default();
-    let made = spy.made.clone();
-    let watch =
-        move |place, _: &mut [f64]| made.update(|made| made + usize::from(place == Place::Multiplied));
-    let run = || trial.run(problem, multiscale(request.clone(), 2, 32), spy.clone()).unwrap().0;
-    let Verdict::Answer(answer) = faults::with(watch, run) else { panic!("one attempt should do") };
-    ([answer.loglik, answer.error_bound].map(f64::to_bits), spy.all.take())
 }
 
 #[test]
 fn idle_nodes_make_fine_products_for_a_busy_one_with_the_same_bits() {
-    for mean in [Mean::default(), Mean { intercept: true, covariates: vec!["x".into()] }] {
-        let (problem, request) = (road(4_000), Request { mean, ..far_field(Case::Medium.model()) });
-        let mut trial = Trial { is_cold: true, ..Trial::on(3) };
-        trial.gang.shares = &[100, 1_000, 100];
+    let with_x = Mean { intercept: true, covariates: vec!["x".into()] };
+    for (problem, mean) in [(road(4_000), with_x), (problem(Case::Medium, 5_000), Mean::default())] {
+        let attempt = multiscale(Request { mean, ..far_field(Case::Medium.model()) }, 2, 32);
+        let (mut trial, makers) = (Trial { is_cold: true, ..Trial::on(3) }, Makers::default());
+        (trial.gang.shares, trial.cluster.latency) = (&[100, 1_000, 100], 100);
         (trial.cluster.limits.open_tiles, trial.cluster.limits.borrowing_reach) = (2_048, 2);
-        trial.cluster.latency = 100;
-        let (bits, stints) = watched(&trial, &problem, &request);
-        let graph = likelihood::Evaluation::new(&problem, multiscale(request.clone(), 2, 32), trial.gang)
-            .unwrap()
-            .graph();
-        let is_lent = |&(node, tile, _): &(Node, Tile, _)| {
-            tile.class == Class::FineProduct && node != graph.home(tile).node
+        let (Verdict::Answer(answer), _) = trial.run(&problem, attempt.clone(), makers.clone()).unwrap()
+        else {
+            panic!("one attempt should do")
         };
-        assert!(stints.iter().any(is_lent));
-        assert_eq!(bits, watched(&Trial::on(1), &problem, &request).0);
+        let graph = Evaluation::new(&problem, attempt.clone(), trial.gang).unwrap().graph();
+        assert!(makers.0.take().into_iter().any(|(tile, node)| node != graph.home(tile).node));
+        let bits = |answer: Answer| [answer.loglik, answer.error_bound].map(f64::to_bits);
+        assert_eq!(bits(answer), bits(Trial::on(1).answer(&problem, attempt)));
     }
-}
-
-#[test]
-fn tables_are_made_ahead_from_a_nodes_second_attempt_on_and_change_no_bit() {
-    let (problem, mut trial) = (road(4_000), Trial::on(2));
-    (trial.cluster.limits.open_tiles, trial.cluster.latency) = (2_048, 1_000_000);
-    let early_and_late = |request: &Request| {
-        let (bits, stints) = watched(&trial, &problem, request);
-        assert_eq!(bits, watched(&Trial::on(1), &road(4_000), request).0);
-        let made = |classes: &[Class]| {
-            stints.iter().filter(|it| classes.contains(&it.1.class)).map(|it| it.2).sum::<usize>()
-        };
-        [made(&[Class::Preparation]), made(&[Class::FineProduct, Class::SpanProduct])]
-    };
-    let model = Case::Medium.model();
-    let [[never, all], [early, rest]] = [(); 2].map(|()| early_and_late(&far_field(model)));
-    assert!(never == 0 && early > 0 && rest + early <= all, "{never}, {all}, {early}, {rest}");
-    // Far from the last point the tolerances are not foreseen, and those tables must go unused.
-    assert!(early_and_late(&far_field(model.with("range", 10.0).with("nugget", 0.002)))[0] > 0);
 }

@@ -86,11 +86,6 @@ pub trait Graph: Sized + 'static {
         false
     }
 
-    /// Whether a tile's tasks are short, and only use time in which the node would wait. A node that has no others counts as idle, and borrows.
-    fn fills_time(&self, _tile: Self::Tile) -> bool {
-        false
-    }
-
     /// Whether an heir may take a copy of this tile in place of making it again. Its tasks must leave nothing on their
     /// node that later tasks cannot do without, except those of its [sequel](Self::sequel).
     fn is_portable(&self, _tile: Self::Tile) -> bool {

@@ -9,7 +9,7 @@ use tile::{PANEL, Twofold, TwofoldColumn};
 
 use super::staircase::in_oval;
 use super::transform::{Cube, POWERS, roundings, rule};
-use super::{Kernel, Watched};
+use super::{Kernel, Vectors, Watched};
 use crate::interpolation::Differences;
 use crate::{MAX_ORDER, Orders, rank};
 
@@ -123,7 +123,7 @@ impl Tabulator {
         &mut self,
         &Kernel { ref covariance, factor, .. }: &Kernel,
         (differences, grid): (&Differences, &Grid),
-        watch: &dyn Fn(Watched, &mut [f64]),
+        vectors: &dyn Vectors,
     ) -> Coefficients<'_> {
         let (nodes, sampled) = (grid.nodes, grid.sampled().map(<[_]>::len));
         let count = rank(sampled);
@@ -132,7 +132,7 @@ impl Tabulator {
             Some(precise) => self.sample_precisely(precise, differences, grid) - covariance.subtracted(),
             None => self.sample(covariance, differences, grid).into(),
         };
-        watch(Watched::Table, &mut self.values.hi[..count]);
+        vectors.watch(Watched::Table, &mut self.values.hi[..count]);
         let magnitude = match grid.grade {
             Grade::Double => {
                 self.values.transform(sampled);
@@ -161,10 +161,10 @@ impl Tabulator {
         kernel: &Kernel,
         (differences, grid): (&Differences, &Grid),
         tolerance: f64,
-        watch: &dyn Fn(Watched, &mut [f64]),
+        vectors: &dyn Vectors,
     ) {
         let Coefficients { constant, error: known, factor, .. } =
-            self.interpolate(kernel, (differences, grid), watch);
+            self.interpolate(kernel, (differences, grid), vectors);
         let tolerance = tolerance / factor;
         let (extents, [dropped, roundoffs]) = tile::vectorized(
             #[inline(always)]
@@ -458,9 +458,21 @@ mod tests {
     use super::*;
     use crate::interpolation::coordinates;
     use crate::tree::Id;
-    use crate::{Operator, Outline, Tree};
+    use crate::{Operator, Outline, Package, Tree};
 
     const SITES: usize = 128;
+
+    struct NoVectors;
+
+    impl Vectors for NoVectors {
+        fn package(&self, _: usize) -> Package<'_> {
+            unreachable!("a table reads no vector")
+        }
+
+        fn gather(&self, _: usize, _: &[u32], _: &mut [f64]) {}
+
+        fn watch(&self, _: Watched, _: &mut [f64]) {}
+    }
 
     /// Two boxes of sites, with their corners first.
     fn draw(rng: &mut impl Rng, is_spherical: bool, is_thick: bool) -> Sites {
@@ -545,7 +557,7 @@ mod tests {
             let (Some(grid), differences) = (pair.grid, tree.frame(0).differences(&tree.frame(1))) else {
                 continue;
             };
-            tabulator.make(&operator.kernels[0], (&differences, &grid), pair.error, &|_, _| ());
+            tabulator.make(&operator.kernels[0], (&differences, &grid), pair.error, &NoVectors);
             let (errors, factor) = (tabulator.table.errors, operator.kernels[0].factor);
             // True errors are so far below the charges that they would not show a missing term.
             let [anywhere, coefficients] = charges_of_the_paper(&tabulator, &grid, is_spherical);

@@ -160,8 +160,7 @@ impl Translation<'_> {
         let units @ Units { sizes, .. } = &operator.narrowing.units;
         let degrees = pair.sides.map(|side| side.1.expect("a table reads moments"));
         let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
-        let table = tabulator
-            .interpolate(self.kernel, (&differences, grid), &|what, it| self.vectors.watch(what, it));
+        let table = tabulator.interpolate(self.kernel, (&differences, grid), self.vectors);
         let wanted =
             [0, 1].map(|own| ids[own].part() == self.part && operator.takes([ids[own], ids[1 - own]]));
         let errors = coupling.make(
@@ -201,12 +200,8 @@ impl Translation<'_> {
         let (operator, ids) = (self.operator, pair.sides.map(|side| side.0));
         let grid = pair.grid.as_ref().expect("these pairs have tables");
         let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
-        let watch = |what, numbers: &mut [f64]| self.vectors.watch(what, numbers);
-        let make = |it: &mut Tabulator| it.make(self.kernel, (&differences, grid), pair.error, &watch);
-        let early = operator.early_table(ids);
-        let left = if early.is_some() {
-            None
-        } else if operator.is_shared(ids, self.part, self.vectors) {
+        let make = |it: &mut Tabulator| it.make(self.kernel, (&differences, grid), pair.error, self.vectors);
+        let left = if operator.is_shared(ids, self.part, self.vectors) {
             operator.tables.take_or_leave(ids, self.part, || {
                 make(tabulator);
                 (tabulator.table.clone(), tabulator.table.bytes())
@@ -215,7 +210,7 @@ impl Translation<'_> {
             make(tabulator);
             None
         };
-        let table = early.or(left.as_ref()).unwrap_or(&tabulator.table);
+        let table = left.as_ref().unwrap_or(&tabulator.table);
         convolution.set((table.extents, grid.is_even), &table.lengths, &table.numbers);
         let scale = |share: f64, nth: usize| match operator.space().bases[nth] {
             Basis::Powers => powers(share, grid.terms[nth]),

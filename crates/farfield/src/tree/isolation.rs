@@ -10,18 +10,13 @@ use super::{Id, Tree};
 const LEAST_GAIN: f64 = 0.5;
 
 impl Tree {
-    /// About how far a site of a region is from the nearest other, if they are spread evenly over a surface.
-    pub fn spacing(&self, region: usize) -> f64 {
-        longest(&self.frame(region)) / (self.run(region).len() as f64).sqrt()
-    }
-
     /// For each [row](Self::rows) of a region, a variance that its site shares with no other.
     pub fn own_variances(&self, region: usize, covariance: &Covariance) -> Vec<f64> {
         let (sites, run) = (self.all_sites(), self.run(region));
         let noise = |&row: &u32| covariance.noise(sites, run.start + row as usize).hi;
         let mut variances = Vec::from_iter(self.rows(region).iter().map(noise));
         let least = variances.iter().copied().fold(f64::INFINITY, f64::min);
-        let spacing = self.spacing(region);
+        let spacing = longest(&self.frame(region)) / (run.len() as f64).sqrt();
         for field in covariance.model().fields() {
             let Some([factor, exponent]) = field.family().isolated(field.shape()) else { continue };
             let (variance, range, blur) = (factor * field.variance(), field.range(), sites.blur().error);

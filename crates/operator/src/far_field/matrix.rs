@@ -6,7 +6,7 @@ use covariance::Covariance;
 use farfield::Operator;
 use graph::Stage;
 
-use super::tolerances::{Totals, for_a_derivative};
+use super::tolerances::for_a_derivative;
 use super::{FarField, Matrices};
 
 /// What is done for each matrix, in order.
@@ -20,8 +20,6 @@ pub(super) enum Phase {
 const PHASES: usize = 3;
 /// The sizes and the tolerances come before.
 const FIRST_PHASE: usize = 2;
-/// In the summary of the `Tolerances`, the two themselves and their totals come before the vectors' sums.
-const BEFORE_SUMS: usize = 2 + size_of::<Totals>() / size_of::<f64>();
 
 /// One matrix, on one node.
 pub(super) struct Matrix {
@@ -32,7 +30,6 @@ pub(super) struct Matrix {
     pub vectors: [usize; 2],
     /// Made once their tolerances are known.
     operators: OnceLock<[Operator; 2]>,
-    foreseen: OnceLock<Option<[Operator; 2]>>,
 }
 
 impl Matrix {
@@ -46,7 +43,6 @@ impl Matrix {
             index,
             vectors: [vectors, setup.data_vectors()],
             operators: OnceLock::new(),
-            foreseen: OnceLock::new(),
         };
         all.enumerate().map(matrix).collect()
     }
@@ -81,7 +77,7 @@ impl Matrix {
 
     /// The sum of each vector and that of its squares, from the summary of the `Tolerances`.
     fn sums<'a>(&self, tolerances: &'a [f64]) -> &'a [[f64; 2]] {
-        &tolerances[BEFORE_SUMS..].as_chunks().0[..self.vectors[0]]
+        &tolerances[2..].as_chunks().0[..self.vectors[0]]
     }
 
     /// What the sill adds to each vector's product at every site, from the summary of the `Tolerances`.
@@ -94,50 +90,34 @@ impl Matrix {
     /// The rough and the fine, from the summary of the `Tolerances`.
     pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
         self.operators.get_or_init(|| {
-            let FarField { setup, regions, .. } = &self.field;
-            let [mut rough, mut fine] = self.with_tolerances([tolerances[0], tolerances[1]]);
-            if self.index == 0 && setup.deflated == 0 {
-                self.field.remember(std::array::from_fn(|nth| tolerances[2 + nth]));
-            }
-            if let Some(Some([first, second])) = self.foreseen.get() {
-                (rough, fine) = (rough.following(first), fine.following(second));
-            }
-            let sampling =
-                tolerances[BEFORE_SUMS + 2 * setup.vectors()..].split_first().filter(|_| self.index == 0);
+            let FarField { setup, regions, covariance, .. } = &self.field;
+            let trees = [Arc::new(regions.tree.loosened()), regions.tree.clone()];
+            let as_derivative = |it: &Covariance| {
+                for_a_derivative([tolerances[0], tolerances[1]], it.swing(regions.tree.diameter()))
+            };
+            let operator = |nth: usize| {
+                let (tree, vectors) = (trees[nth].clone(), self.vectors[nth]);
+                if self.index > 0 {
+                    let derivatives = setup.derivatives().map(|(_, it)| (it.clone(), as_derivative(it)[nth]));
+                    return Operator::for_forms(tree, &Vec::from_iter(derivatives), vectors);
+                }
+                let implied = setup.implies_a_derivative().then(|| as_derivative(covariance)[nth]);
+                Operator::new(
+                    tree,
+                    covariance.clone(),
+                    implied.into_iter().fold(tolerances[nth], f64::min),
+                    vectors,
+                )
+            };
+            let [rough, fine] = [0, 1]
+                .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
+            let sampling = tolerances[2 + 2 * setup.vectors()..].split_first().filter(|_| self.index == 0);
             let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
             let size = |[_, squares]: &[f64; 2]| (squares / regions.order.rows.len() as f64).sqrt();
             let sizes = Vec::from_iter(self.sums(tolerances).iter().map(size));
+            let is_coupled = self.index == 0 && Operator::suits_couplings(&regions.tree, tolerances[0]);
+            let rough = if is_coupled { rough.coupled() } else { rough.without_weights() };
             [rough.narrowed(&sizes), fine.sampled(sampler)]
         })
-    }
-
-    /// What those will be if the solution is about as large as that of the node's last attempt. Nothing if there was none, or if they are known.
-    pub fn foreseen(&self) -> Option<&[Operator; 2]> {
-        let foresee = || Some(self.with_tolerances(self.field.foreseen_tolerances()?));
-        self.operators.get().is_none().then(|| self.foreseen.get_or_init(foresee).as_ref())?
-    }
-
-    fn with_tolerances(&self, tolerances: [f64; 2]) -> [Operator; 2] {
-        let FarField { setup, regions, covariance, .. } = &self.field;
-        let trees = [Arc::new(regions.tree.loosened()), regions.tree.clone()];
-        let as_derivative = |it: &Covariance| for_a_derivative(tolerances, it.swing(regions.tree.diameter()));
-        let operator = |nth: usize| {
-            let (tree, vectors) = (trees[nth].clone(), self.vectors[nth]);
-            if self.index > 0 {
-                let derivatives = setup.derivatives().map(|(_, it)| (it.clone(), as_derivative(it)[nth]));
-                return Operator::for_forms(tree, &Vec::from_iter(derivatives), vectors);
-            }
-            let implied = setup.implies_a_derivative().then(|| as_derivative(covariance)[nth]);
-            Operator::new(
-                tree,
-                covariance.clone(),
-                implied.into_iter().fold(tolerances[nth], f64::min),
-                vectors,
-            )
-        };
-        let [rough, fine] = [0, 1]
-            .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-        let is_coupled = self.index == 0 && Operator::suits_couplings(&regions.tree, tolerances[0]);
-        [if is_coupled { rough.coupled() } else { rough.without_weights() }, fine]
     }
 }

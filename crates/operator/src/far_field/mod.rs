@@ -12,7 +12,6 @@
 //! |----------------|-----------------|---------------------------------------|-------------------------------------------|
 //! | `SolutionSize` |                 | its `Probes`                          | the solution's size, and the vectors' sums |
 //! | `Tolerances`   | span            | that size                             | what each operator may be off by          |
-//! | `Preparation`  |                 |                                       | nothing: the node keeps plans and tables  |
 //! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters   |
 //! | `Export`       | source          | its `Package` and its `Probes`        | what one other node reads of a part       |
 //! | `Distant`      | source          | `Export`s, or `Package`s and `Probes` | what its pairs give to a union            |
@@ -25,7 +24,6 @@
 mod loans;
 mod matrix;
 mod packages;
-mod preparation;
 mod products;
 mod regions;
 mod sources;
@@ -55,8 +53,9 @@ use super::{Operator, Spans, mean_fit, numbers};
 /// zero than to the sill, and many can be dropped.
 const MOST_RANGES: f64 = 16.0;
 
-/// A node's [last spans](FarField::last_spans) have at most so many sites.
-const LAST_SITES: usize = 32_768;
+/// On the spans that a node [lends](FarField::lends), the data's vectors have at most so many numbers. The bundles take up to about
+/// 700 bytes for each, until the attempt ends.
+const MOST_LENT: usize = 32_768;
 
 /// The product by the far field, for one attempt.
 #[derive(Clone)]
@@ -142,15 +141,12 @@ impl FarField {
         spans.start.min(regions)..spans.end.min(regions)
     }
 
-    /// The spans on which a member of a gang spends memory to wait less. A second pass has none. No bit depends on it.
-    fn last_spans(&self, node: usize) -> Range<usize> {
-        let (own, waits) = (self.regions_of(node), self.spans.nodes > 1 && self.setup.deflated == 0);
-        own.end - own.len().min(if waits { LAST_SITES / self.spans.size } else { 0 })..own.end
-    }
-
-    /// The spans whose fine products are tiles of their own. Their node leaves those to the end, and idle nodes may borrow them.
+    /// The last spans of a member of a gang, whose fine products are tiles of their own. It leaves those to the end, and idle nodes may
+    /// borrow them. A second pass has none. No bit depends on it.
     fn lends(&self, node: usize) -> Range<usize> {
-        if farfield::Operator::are_few(self.setup.data_vectors()) { self.last_spans(node) } else { 0..0 }
+        let (own, vectors) = (self.regions_of(node), self.setup.data_vectors());
+        let pays = self.spans.nodes > 1 && self.setup.deflated == 0 && farfield::Operator::are_few(vectors);
+        own.end - own.len().min(if pays { MOST_LENT / (self.spans.size * vectors) } else { 0 })..own.end
     }
 }
 
@@ -160,7 +156,6 @@ impl Operator for FarField {
         mean_fit::add_to(graph, &self.setup, &self.regions.order, self.spans);
         graph.add(tolerances::SolutionSizes(self.clone()));
         graph.add(tolerances::Tolerances(self.clone()));
-        graph.add(preparation::Preparations(matrices.clone()));
         graph.add(Collecting(packages::Packages(matrices.clone())));
         graph.add(Collecting(packages::Exports(matrices.clone())));
         graph.add(Collecting(products::Distant(matrices.clone())));

@@ -1,6 +1,6 @@
 //! The far field's tree, which is kept with a dataset, and the choice between the far field and every entry.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use covariance::Covariance;
 use farfield::{ErrorBound, Operator, Outline, Tree};
@@ -9,8 +9,6 @@ use problem::request::Product;
 use problem::setup::Setup;
 use problem::{Cached, Ordered, Problem};
 use serde::{Deserialize, Serialize};
-
-use super::tolerances::Totals;
 
 /// Below this many sites every entry is the cheaper, and nothing is counted.
 pub(crate) const FEWEST_SITES: usize = 10_000;
@@ -29,7 +27,6 @@ pub struct Regions {
     span: usize,
     /// The far field's clusters of them.
     pub tree: Arc<Tree>,
-    last_totals: Mutex<Option<Totals>>,
 }
 
 impl Cached for Regions {
@@ -69,7 +66,7 @@ impl Regions {
 
     /// For spans of this many sites, which have that outline.
     pub fn new(order: Arc<Ordered>, span: usize, outline: Outline) -> Self {
-        Self { tree: Arc::new(Tree::new(order.clone(), outline)), order, span, last_totals: Mutex::default() }
+        Self { tree: Arc::new(Tree::new(order.clone(), outline)), order, span }
     }
 
     /// For spans of this many sites, unless the far field cannot be used or is not worth a count. A covariance without an
@@ -87,11 +84,6 @@ impl Regions {
         let make = || Self::new(order.clone(), span, Outline::new(&order.sites, n, span));
         is_possible
             .then(|| problem.cached(|kept: &Self| Arc::ptr_eq(&kept.order, order) && kept.span == span, make))
-    }
-
-    /// What the last attempt on this node [took its tolerances from](super::FarField::remember). No bit of a later one depends on it.
-    pub(super) fn last_totals(&self) -> MutexGuard<'_, Option<Totals>> {
-        self.last_totals.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Whether the far field takes less than every entry, if its two operators have these tolerances.

@@ -33,8 +33,7 @@ impl<T> Loans<T> {
 
 impl<K: Kernel> Engine<K> {
     fn is_idle(&self) -> bool {
-        let mut tasks = self.running.iter().chain(self.to_run.iter().map(|Reverse(entry)| entry));
-        self.loans.borrowed.is_none() && tasks.all(|&(_, tile)| self.graph.fills_time(tile))
+        self.has_nothing_to_run() && self.loans.borrowed.is_none()
     }
 
     /// Asks for work if this node has none, and otherwise lends ready tiles that it would not run next.
