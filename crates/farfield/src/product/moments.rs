@@ -109,6 +109,10 @@ pub(super) struct Known<'a> {
 pub(super) struct Made((Runs, Doubles), FxHashMap<Id, Arc<Expansion>>);
 
 impl Made {
+    pub fn without_moments(self) -> Self {
+        Self(self.0, FxHashMap::default())
+    }
+
     /// The rows that were gathered.
     pub fn into_rows(self) -> Doubles {
         self.0.1

@@ -25,7 +25,7 @@ const HANDED_OVER_IN_TIME: usize = 1_536;
 /// A region's product by the pairs within it, and perhaps by those with other regions.
 pub struct Begun {
     region: usize,
-    /// Its vectors and their moments.
+    /// Its vectors, and any of their moments that are still needed.
     own: Made,
     /// The pairs that are left.
     left: Vec<Pair>,
@@ -156,6 +156,8 @@ impl Operator {
             &mut charges,
         );
         let own = sources.remove(&region).expect("it reads its own sites").into_made();
+        // The pairs with other parts read its moments only to weigh them.
+        let own = if self.has_weights { own } else { own.without_moments() };
         Begun { region, own, left, y, by_cluster: polynomials.by_cluster, wanted, charges }
     }
 
