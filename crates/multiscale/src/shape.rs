@@ -90,7 +90,8 @@ impl Shape {
             has_early_patches: false,
             has_kept_predictors: false,
             is_confined: false,
-            tiling: Tiling::new(order, tile, nodes, grid(working), Arithmetic::Double),
+            // The coarse data arrives with a node's halo. An heir without that would make it again from all the sites.
+            tiling: Tiling::new(order, tile, nodes, grid(working), Arithmetic::Double).in_one_strand(),
         }
     }
 
@@ -184,6 +185,16 @@ mod tests {
     use itertools::iproduct;
 
     use super::*;
+
+    #[test]
+    fn what_reads_the_upper_levels_of_the_basis_goes_to_the_heir_that_has_the_halo() {
+        for (n, nodes) in iproduct!([800_000, 20_000_000], [2, 41, 300]) {
+            let shape = Shape::choose(n, nodes, None, None);
+            let upper = (0..shape.all_spans()).filter(|&span| shape.levels_of(span).start > 0);
+            let coarse = (0..shape.tiling.tiles()).map(|t| shape.tiling.home(t, t));
+            assert!(upper.map(|span| shape.home_of_span(span)).chain(coarse).all(|home| home.strand == 0));
+        }
+    }
 
     #[test]
     fn every_block_is_taken_once() {

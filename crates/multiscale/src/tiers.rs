@@ -94,9 +94,11 @@ impl Shape {
         level.checked_sub(1).map_or(0..0, |below| self.tier_with(below).over(level, self.cells(level, span)))
     }
 
-    /// A span lives with the first of its sites.
+    /// A span lives with the first of its sites. One of an upper tier stays with its node's halo, which has its part of the
+    /// basis. Any other heir would make that again from all the sites under it.
     pub fn home_of_span(&self, span: usize) -> Home {
-        self.home_of_site(self.sites_of(span).start)
+        let home = self.home_of_site(self.sites_of(span).start);
+        if self.levels_of(span).start == 0 { home } else { Home { strand: 0, ..home } }
     }
 
     fn sites_of(&self, span: usize) -> Range<usize> {

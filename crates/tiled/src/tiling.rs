@@ -53,6 +53,8 @@ pub struct Tiling {
     pub look_ahead: usize,
     /// The precisions that the factor is made in.
     pub arithmetic: Arithmetic,
+    /// Whether one heir takes all of a lost node's tiles.
+    is_one_strand: bool,
     /// Which row of the grid has each of the [`DISTRICTS`], if the factor is sparse.
     regions: Partition,
 }
@@ -80,8 +82,14 @@ impl Tiling {
             stride,
             look_ahead,
             arithmetic,
+            is_one_strand: false,
             regions: Partition::even(DISTRICTS, grid.rows),
         }
+    }
+
+    /// The same with all of a node's tiles in strand 0, for a matrix whose tasks read what has been gathered on that node.
+    pub fn in_one_strand(self) -> Self {
+        Self { is_one_strand: true, ..self }
     }
 
     /// Makes the region of each row of the grid as large as its share.
@@ -114,7 +122,8 @@ impl Tiling {
     /// Where tile `(i, j)` lives. Columns are always dealt in turn.
     #[inline]
     pub fn home(&self, i: usize, j: usize) -> Home {
-        Home { strand: i / self.grid.rows, ..self.grid.home(self.grid_row(i), j) }
+        let strand = if self.is_one_strand { 0 } else { i / self.grid.rows };
+        Home { strand, ..self.grid.home(self.grid_row(i), j) }
     }
 
     /// The tile rows of one row of the grid, in order.

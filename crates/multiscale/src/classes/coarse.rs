@@ -35,7 +35,7 @@ impl TaskClass<2> for Coarse {
 
     /// With its tile of the factor. Making it takes less time than sending its near pairs to other nodes would.
     fn home(&self, [i, j]: [usize; 2]) -> Home {
-        Home { strand: 0, ..self.0.shape.tiling.grid.home(i, j) }
+        self.0.shape.tiling.home(i, j)
     }
 
     fn rank(&self, [i, j]: [usize; 2]) -> u64 {

@@ -29,7 +29,7 @@ impl TaskClass<1> for CoarseResiduals {
     }
 
     fn home(&self, [t]: [usize; 1]) -> Home {
-        self.0.shape.tiling.grid.home(t, t)
+        self.0.shape.tiling.home(t, t)
     }
 
     fn rank(&self, [t]: [usize; 1]) -> u64 {

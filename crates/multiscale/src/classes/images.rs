@@ -39,7 +39,7 @@ impl TaskClass<1> for CoarseImages {
     }
 
     fn home(&self, [t]: [usize; 1]) -> Home {
-        self.0[0].shape.tiling.grid.home(t, t)
+        self.0[0].shape.tiling.home(t, t)
     }
 
     fn rank(&self, [t]: [usize; 1]) -> u64 {
