@@ -195,10 +195,13 @@ impl Anchors {
     ) -> Option<T> {
         // All are asked at once, so that a silent one delays nothing.
         let has = |to| async move { Some((to, self.ask(to, Ask::Has { checksum }).await?)) };
-        let mut offers: FuturesUnordered<_> = sources.into_iter().map(has).collect();
+        let mut offers: FuturesUnordered<_> = sources.iter().copied().map(has).collect();
+        // The first to answer may fall silent too, and another is then asked beside it.
+        let after =
+            |first| [first].iter().chain(&sources).copied().unique().take(ledger::COPIES).collect_vec();
         while let Some(offer) = offers.next().await {
             if let Some((from, named)) = offer.filter(|(_, (_, size))| *size <= LONGEST)
-                && let Some(file) = self.datasets.fetch(named, from, gang).await
+                && let Some(file) = self.datasets.fetch(named, &after(from), gang).await
                 && let Some(sound) = decode(file.clone()).await.filter(&is_sound)
             {
                 self.keep(checksum, owner, &file);
@@ -212,7 +215,7 @@ impl Anchors {
         match ask {
             Ask::Has { checksum } => self.find(checksum).map(|file| file.named()),
             Ask::Take { checksum, owner, file, from } if file.1 <= LONGEST => {
-                self.keep(checksum, owner, &self.datasets.fetch(file, from, &[]).await?).then_some(file)
+                self.keep(checksum, owner, &self.datasets.fetch(file, &[from], &[]).await?).then_some(file)
             }
             Ask::Take { .. } => None,
         }

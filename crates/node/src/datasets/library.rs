@@ -129,10 +129,10 @@ impl Datasets {
         self.files.adopt(file).await
     }
 
-    /// Fetches such a file from its `holder`, or through the rest of a `gang` that is fetching it too.
-    pub async fn fetch(&self, (hash, size): Named, holder: SocketAddr, gang: &[Peer]) -> Option<File> {
+    /// Fetches such a file from one of its `holders`, or through the rest of a `gang` that is fetching it too.
+    pub async fn fetch(&self, (hash, size): Named, holders: &[SocketAddr], gang: &[Peer]) -> Option<File> {
         let mut sources = Sources::new(self.endpoint.me(), &[], gang);
-        sources.others.insert(0, holder);
+        sources.others.splice(..0, holders.iter().copied());
         self.files.obtain(hash, size, &sources).await
     }
 

@@ -16,6 +16,7 @@ use geometry::stored::{Answers, Gang, Home, Section, Unreadable, Wanted};
 use itertools::Itertools;
 use ledger::{Ledger, Run, RunId};
 use parking_lot::Mutex;
+use ptg::{Handover, Ownership};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -378,18 +379,43 @@ fn likely_holders(run: &Run, home: Home, me: SocketAddr) -> Vec<SocketAddr> {
 
 /// The member from which `me` gets a record with this home.
 ///
-/// Records are dealt over the gang as spans are, so a member is near home. Those of one that has gone are scattered. What
-/// everyone needs goes down a tree from the highest address, so the members of overlapping gangs cannot wait for each other in a ring.
+/// Records are dealt over the gang as spans are, so a member is near home. Those of one that has gone pass to its heirs, who
+/// are its neighbours: they have read most of them, and the other readers have connections to them.
+///
+/// What everyone needs goes down a tree from the highest address, so the members of overlapping gangs cannot wait for each other in a ring.
 pub(super) fn source(run: &Run, home: Home, me: SocketAddr) -> SocketAddr {
-    let survivors = || run.survivors().into_iter().map(|it| it.address);
     match home {
-        Home::At { nth, count } => match nth * run.width / count {
-            place if run.handovers.iter().all(|it| it.from != place) => run.gang[place].address,
-            _ => survivors().max_by_key(|it| tile::checksum_of(&(it, nth))).unwrap_or(me),
-        },
+        Home::At { nth, count } => run.gang[keeper(run.width, &run.handovers, (nth, count))].address,
         Home::Everyone => {
-            let higher = survivors().filter(|&it| it > me).sorted_by_key(|&it| Reverse(it)).collect_vec();
+            let survivors = run.survivors().into_iter().map(|it| it.address);
+            let higher = survivors.filter(|&it| it > me).sorted_by_key(|&it| Reverse(it)).collect_vec();
             higher.len().checked_sub(1).map_or(me, |last| higher[last / FAN_OUT])
         }
+    }
+}
+
+/// The place that keeps the `nth` of `count` records, in a gang that began with this `width`.
+fn keeper(width: usize, handovers: &[Handover], (nth, count): (usize, usize)) -> usize {
+    let node = nth * width / count;
+    if handovers.iter().all(|it| it.from != node) {
+        return node;
+    }
+    // The heir of strand 0 may have only just joined, and have read nothing.
+    let strand = 1 + nth - (node * count).div_ceil(width);
+    Ownership::new(width, handovers).owner(ptg::Home { node, strand })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_members_records_go_to_its_heirs_and_no_others_move() {
+        let handovers = [Handover { from: 2, heirs: vec![6, 1, 3] }, Handover { from: 3, heirs: vec![4, 5] }];
+        let keepers =
+            |lost: usize| Vec::from_iter((0..12).map(|nth| keeper(6, &handovers[..lost], (nth, 12))));
+        assert_eq!(keepers(0), [0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5]);
+        assert_eq!(keepers(1), [0, 0, 1, 1, 1, 3, 3, 3, 4, 4, 5, 5]);
+        assert_eq!(keepers(2), [0, 0, 1, 1, 1, 4, 5, 4, 4, 4, 5, 5]);
     }
 }
