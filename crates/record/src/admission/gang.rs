@@ -147,14 +147,22 @@ impl<'a> Cluster<'a> {
         Some(rest)
     }
 
-    pub fn reserve(&mut self, &Queue { since, owner, .. }: &Queue, demand: &Demand, width: usize) {
-        let bytes = footprint(demand, width);
-        let would_fit = |node: &&Node| {
-            let earlier = node.runs.iter().filter(|it| it.run <= since).map(|it| it.memory).sum::<u64>();
-            earlier.saturating_add(bytes) <= node.memory
+    /// Keeps room for an evaluation that waits, unless an earlier one does. It is for the widest of its `widths` that the earlier
+    /// runs leave room for, so that a long run on a few nodes does not let quick ones pass on all the others.
+    pub fn reserve(&mut self, job: &Job, &Queue { since, owner, .. }: &Queue, widths: RangeInclusive<usize>) {
+        if self.reserved.is_some() {
+            return;
+        }
+        let left_by_earlier = |node: &Node| {
+            let earlier = node.runs.iter().filter(|it| it.run <= since).map(|it| it.memory);
+            earlier.fold(node.memory, u64::saturating_sub)
         };
-        let is_blocked = self.nodes.iter().filter(would_fit).count() < width;
-        self.reserved.get_or_insert(Reservation { since, owner, bytes, is_blocked });
+        let usable = (0..self.nodes.len()).filter(|i| !self.shunned.contains(i));
+        let left = Capacities::new(usable.map(|i| left_by_earlier(&self.nodes[i])));
+        let possible = (fewest_open(job, &widths)..=left.0.len().min(*widths.end()))
+            .rfind(|&width| left.hold(&job.demand, width));
+        let bytes = footprint(&job.demand, possible.unwrap_or(*widths.end()));
+        self.reserved = Some(Reservation { since, owner, bytes, is_blocked: possible.is_none() });
     }
 
     /// An analyst's runs on a node are prepared a few at a time, and the rest hold memory that they do not use. Those

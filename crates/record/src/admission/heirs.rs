@@ -68,7 +68,8 @@ impl Damaged {
         let mut heirs = Vec::from_iter((0..self.gang.len()).filter(answers));
         heirs.first()?;
         // Neighbours in the gang have neighbouring sites, and so already hold much of what the work reads.
-        heirs.sort_by_cached_key(|&place| (self.strands_of(place), place.abs_diff(from)));
+        let is_slow = |place: usize| self.gang[place].is_some_and(|id| !nodes[&id].is_sound());
+        heirs.sort_by_cached_key(|&place| (is_slow(place), self.strands_of(place), place.abs_diff(from)));
         let (count, node_at) = (heirs.len(), |place: usize| self.gang[place].and_then(|id| nodes.get(&id)));
         let has_room = |place: usize, heirs: usize, copies: usize| {
             let strands = copies * (self.strands_of(place) + self.strands_of(from).div_ceil(heirs));
@@ -123,11 +124,10 @@ impl Damaged {
         let members = self.gang.iter().flatten().filter_map(|id| nodes.get(id));
         let most_runs = members.map(|node| node.runs.len()).max()?;
         let suits = |node: &Node| {
-            let is_sound = node.answering && !node.is_sick && !node.is_distant && node.speed == 1.0;
             let has_room = self.tenant.memory <= free(node) && node.runs.len() < MOST_RUNS_PER_NODE;
             let is_quick =
                 node.runs.len() < most_runs && (is_warm(node) || self.share() >= WORTH_A_COLD_START);
-            is_sound && has_room && (is_quick || is_alone || is_crowded)
+            node.answering && node.is_sound() && has_room && (is_quick || is_alone || is_crowded)
         };
         let suited = self.eligible.iter().filter_map(|id| nodes.get(id)).filter(|node| suits(node));
         suited

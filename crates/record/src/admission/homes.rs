@@ -18,7 +18,7 @@ pub fn home(mut nodes: Vec<Node>, queues: &[Queue], fit: FitId, driver: MemberId
         other.last_gang.iter().take(share.of_fit).for_each(|&node| *kept.entry(node).or_default() += 1);
     }
     let places: HashMap<_, _> = own.last_gang.iter().zip(0..).collect();
-    nodes.retain(|node| node.peer.id == driver || node.speed == 1.0 && !node.is_sick && !node.is_distant);
+    nodes.retain(|node| node.peer.id == driver || node.is_sound());
     nodes.sort_by_cached_key(|Node { peer, runs, datasets, .. }| {
         let load = runs.len() + kept.get(&peer.id).unwrap_or(&0);
         let place = places.get(&peer.id).copied().unwrap_or(usize::MAX);

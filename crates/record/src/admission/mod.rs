@@ -202,6 +202,11 @@ impl Node {
         }
     }
 
+    /// Whether it would hold no gang back. Other nodes are used when that is faster than doing without them.
+    fn is_sound(&self) -> bool {
+        self.speed == 1.0 && !self.is_sick && !self.is_distant
+    }
+
     /// The memory of its runs that started after this one.
     fn used_after(&self, since: RunId) -> u64 {
         self.runs.iter().filter(|it| it.run > since).map(|it| it.memory).sum()
@@ -305,14 +310,20 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &C
 
 /// The share of each fit, among the nodes that answer.
 fn divide(nodes: &[Node], capacities: &Capacities, queues: &[Queue]) -> Vec<Share> {
-    // Slow nodes are in nobody's share. They are used when that is faster than doing without them.
-    let sound = nodes.iter().filter(|node| node.speed == 1.0).count();
     let claimant = |queue: &Queue| {
         let job = queue.jobs.front().or(queue.running.first().map(|running| &running.job));
         let least = job.and_then(|job| capacities.widths(&job.demand)).map_or(1, |widths| widths.roomy);
         division::Claimant { owner: queue.owner, want: queue.want, least }
     };
-    division::shares(&Vec::from_iter(queues.iter().map(claimant)), sound)
+    division::shares(&Vec::from_iter(queues.iter().map(claimant)), count_to_divide(nodes))
+}
+
+/// How many nodes the shares add up to. Any that no gang would choose are left out, or the last fit to start would lack them all.
+fn count_to_divide(nodes: &[Node]) -> usize {
+    match nodes.iter().filter(|node| node.is_sound()).count() {
+        0 => nodes.len(),
+        sound => sound,
+    }
 }
 
 /// The gangs on which an idle cluster of like nodes would start these evaluations at once, if each had another owner.
@@ -424,7 +435,7 @@ impl Claim {
         }
         let Some((gang, memory, shares)) = taken else {
             if insists {
-                cluster.reserve(&self.queue, &demand, width);
+                cluster.reserve(&job, &self.queue, least..=width);
                 if access == Access::Anywhere {
                     cluster.make_way(self.queue.owner, &demand, width);
                 }

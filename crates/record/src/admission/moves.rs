@@ -8,13 +8,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 
 use super::division::Share;
-use super::{Node, Queue};
+use super::{Node, Queue, count_to_divide};
 use crate::record::{FitId, MemberId};
 
 /// In a narrower gang each node counts for much, and a move costs little. Such a gang simply follows its fair share.
 pub const WIDE: usize = 12;
 /// A gang is near its fair share if it is within this factor of it.
 const NEAR: f64 = 1.25;
+/// A gang that lacks more than this fraction of its fair share gets nodes from one that has too many.
+const SHORT: f64 = 0.1;
 /// A gang that is wider by one per cent is faster by about this many.
 const GAIN_OF_WIDTH: f64 = 0.5;
 
@@ -40,7 +42,7 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
     };
     let mut steady = Vec::from_iter((0..queues.len()).filter(is_steady));
     steady.iter().for_each(|&i| shares[i].of_fit = survivors[i].len());
-    let all = fair.iter().sum::<usize>().max(nodes.iter().filter(|node| node.speed == 1.0).count());
+    let all = fair.iter().sum::<usize>().max(count_to_divide(nodes));
     let mut taken: usize = shares.iter().map(|share| share.of_fit).sum();
 
     // If the other fits lack nodes, as few gangs as possible give some up.
@@ -50,6 +52,20 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
             taken -= shares[i].of_fit - fair[i];
             shares[i].of_fit = fair[i];
         }
+    }
+    // Two gangs can both be near their shares and yet far apart. The widest then gives up its excess, when that pays for the
+    // shortest. Lesser differences stay, since the one would lose about as much as the other gains.
+    let lack = |&i: &usize| {
+        let lacking = fair[i].saturating_sub(shares[i].of_fit + all.saturating_sub(taken));
+        lacking as f64 / fair[i] as f64
+    };
+    let most_lacking = steady.iter().map(lack).fold(0.0, f64::max);
+    if let Some(&i) = steady.first().filter(|&&i| shares[i].of_fit > fair[i] && !queues[i].jobs.is_empty())
+        && most_lacking > SHORT
+        && pays(GAIN_OF_WIDTH * most_lacking, &queues[i])
+    {
+        taken -= shares[i].of_fit - fair[i];
+        shares[i].of_fit = fair[i];
     }
     // Spare nodes take the places of lost members, which moves nobody else. They widen a gang only if that pays.
     for &i in steady.iter().filter(|&&i| !queues[i].jobs.is_empty()) {
@@ -72,7 +88,7 @@ fn survivors(queues: &[Queue], nodes: &[Node]) -> Vec<Vec<MemberId>> {
     let heavy = queues.iter().filter(|queue| !queue.want.is_light() && !queue.last_gang.is_empty());
     let heavy = BTreeSet::from_iter(heavy.map(|queue| queue.fit));
     let tenant = |node: &Node| node.last_tenant.map(|(fit, _)| fit).filter(|fit| heavy.contains(fit));
-    let sound = nodes.iter().filter(|node| node.speed == 1.0 && !node.is_sick);
+    let sound = nodes.iter().filter(|node| node.is_sound());
     let tenants: HashMap<MemberId, Option<FitId>> = sound.map(|node| (node.peer.id, tenant(node))).collect();
     let of_fit = |queue: &Queue| {
         let may_share = queue.last_gang.len() < WIDE || queue.submitted == 0;

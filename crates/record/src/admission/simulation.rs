@@ -252,6 +252,16 @@ fn an_analyst_who_comes_and_goes_moves_each_gang_once_at_most() {
 }
 
 #[test]
+fn a_latecomer_who_found_few_nodes_idle_gets_its_share_in_time() {
+    let mut world = World::new(84, 2, 49, MEASURED);
+    world.analysts.get_mut(&1).unwrap().asks_at = 20 * TICKS_A_SECOND;
+    world.run(35);
+    assert_eq!(world.widths(), [49, 35]);
+    assert_eq!((world.run(120).moves, world.widths()), (2, vec![42, 42]));
+    assert_eq!(world.run(120).moves, 0);
+}
+
+#[test]
 fn an_analyst_who_pauses_comes_back_to_the_same_places() {
     let mut world = World::steady();
     world.lose(|id| id % 16 == 3);

@@ -228,6 +228,18 @@ fn a_slow_or_distant_node_is_used_only_where_it_helps() {
 }
 
 #[test]
+fn the_last_fit_to_start_does_not_go_without_all_the_nodes_that_no_gang_wants() {
+    let ailments: [fn(&mut Node); 3] =
+        [|node| node.is_distant = true, |node| node.is_sick = true, |node| node.speed = 0.3];
+    for ail in ailments {
+        let mut cluster = nodes(132);
+        cluster.iter_mut().step_by(11).for_each(ail);
+        let fits = (0..3).map(|fit| Queue { owner: fit, ..sized(fit, 48, 12, 49) });
+        assert_eq!(widths(cluster, fits.collect()), [40; 3]);
+    }
+}
+
+#[test]
 fn a_batch_runs_on_gangs_of_one_and_does_not_hold_up_a_small_fit() {
     assert_eq!(starts(nodes(4), vec![queue(1, 40, GIB, 4)]), [(1, 1); 4]);
     let (mut full, mut batch) = (nodes(4), queue(1, 40, GIB, 4));
@@ -533,6 +545,58 @@ fn fits_that_take_turns_for_memory_seldom_move_and_none_waits_long() {
     println!("{runs} runs, {moves} moves, waits of up to {longest_wait}");
     assert!(runs > 310 && 3 * moves < runs && longest_wait < 3 * TICKS_A_RUN);
     assert!(fits.iter().all(|fit| 15 * fit.submitted > runs));
+}
+
+/// Four analysts have one point of two to five seconds after another, each on a node of its own, and out of step. A fifth has points of
+/// `WIDE_SECONDS`, which need nearly all the memory of all four nodes. A `bystander` has a long run on a fifth node. Returns the longest
+/// that one of the wide points waited.
+fn wait_of_wide_points(bystander: bool) -> u64 {
+    const WIDE_SECONDS: u64 = 100;
+    let (mut history, zero, mut nodes) =
+        (History::default(), Instant::now(), nodes(4 + u64::from(bystander)));
+    let point = |fit, submitted, since| {
+        let (bytes, useful, seconds) =
+            if fit == 4 { (12 * GIB, 5, 4 * WIDE_SECONDS) } else { (2 * GIB, 1, 2 + fit) };
+        let mut queue = Queue { owner: fit, submitted, since, ..begun(queue(fit, 1, bytes, useful)) };
+        (queue.jobs[0].demand.work, queue.jobs[0].place.1) = (1000 * seconds, submitted);
+        queue
+    };
+    nodes[4..].iter_mut().for_each(|node| node.runs.push(Tenant { run: 0, owner: 5, memory: 4 * GIB }));
+    let mut fits = Vec::from_iter((0..5).map(|fit| point(fit, 1, 0)));
+    // In tenths of a second.
+    let (mut asked, mut ends, mut last_run, mut longest) = ([0, 5, 10, 15, 50], [0; 5], 0, 0);
+    for tick in 0..50 * WIDE_SECONDS {
+        for (nth, fit) in fits.iter_mut().enumerate() {
+            if let Some(ended) = fit.running.pop_if(|_| tick >= ends[nth]) {
+                nodes.iter_mut().for_each(|node| node.runs.retain(|it| it.run != ended.run));
+                (*fit, asked[nth]) = (point(fit.fit, fit.submitted + 1, last_run), tick);
+            } else if tick == asked[nth] {
+                fit.since = last_run;
+            }
+        }
+        longest = longest.max(tick.saturating_sub(asked[4]) * fits[4].jobs.len() as u64);
+        let mut queues = Vec::from_iter(fits.iter().filter(|it| asked[it.fit as usize] <= tick).cloned());
+        history.complete(&mut queues, |_| true, zero + Duration::from_millis(100 * tick));
+        for decision in admit(nodes.clone(), &Absent::default(), queues, &Cuts::new()) {
+            let Decision::Start { place: (fit, _), gang, memory, .. } = decision else {
+                panic!("{decision:?}")
+            };
+            last_run += 1;
+            let (tenant, queue) = (Tenant { run: last_run, owner: fit, memory }, &mut fits[fit as usize]);
+            gang.iter().for_each(|&id| nodes[id as usize].runs.push(tenant));
+            let job = queue.jobs.pop_front().unwrap();
+            queue.running.push(Running { job, run: last_run, width: gang.len(), age: 0 });
+            (queue.since, ends[fit as usize]) = (last_run, tick + job.demand.work / 100 / gang.len() as u64);
+        }
+    }
+    assert!(fits.iter().all(|fit| fit.submitted > 1), "one has had no answer");
+    longest / 10
+}
+
+#[test]
+fn short_points_pass_a_wide_one_only_for_a_few_of_their_own_lengths() {
+    let waits = [false, true].map(wait_of_wide_points);
+    assert!(waits.iter().all(|&seconds| seconds <= 20), "{waits:?}");
 }
 
 #[test]

@@ -112,7 +112,11 @@ impl Trials {
     fn begin_trial(&mut self, before: Point, useful: usize) {
         let is_wider = before.busy > BUSY[1];
         let width = (STEPS[usize::from(is_wider)] * before.width as f64) as usize;
-        let is_promising = if is_wider { width > useful } else { before.busy < BUSY[0] && width >= WIDE };
+        // A fit that its share keeps narrower than is useful would gain a few nodes at best. It could not tell what they are
+        // worth, and would then give them up for good.
+        let has_all_that_is_useful = ALIKE * before.width as f64 >= useful as f64;
+        let is_promising =
+            if is_wider { has_all_that_is_useful } else { before.busy < BUSY[0] && width >= WIDE };
         if is_promising && !self.have_failed[usize::from(is_wider)] {
             self.trial = Some(Trial { is_wider, before, useful: self.useful.replace(width) });
         }
