@@ -25,7 +25,6 @@ use crate::wire::{Service, decode, decode_pair, encode};
 
 const CHUNK_BYTES: usize = 4 << 20;
 const PAGES_OFFERED: usize = 4096;
-const PAGES_SENT: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub enum Message {
@@ -121,7 +120,7 @@ impl Link {
         let unreadable = |error: std::io::Error| Unreachable::new(&error);
         for offered in archive::manifest(snapshot).map_err(unreadable)?.pages.chunks(PAGES_OFFERED) {
             let lacking: Vec<PageId> = self.send(Message::Offer(offered.to_vec())).await?;
-            for some in lacking.chunks(PAGES_SENT) {
+            for some in archive::lots(&self.network.store, &lacking) {
                 let pages = archive::read(&self.network.store, some).await.map_err(unreadable)?;
                 self.send::<()>(Message::Pages(pages)).await?;
             }
