@@ -64,3 +64,12 @@ impl Config {
         self.failure_timeout / 16
     }
 }
+
+/// Members that can search for a leader at the usual pace, without keeping the voters from electing one.
+const UNPACED_MEMBERS: usize = 250;
+
+/// The longest that a member pauses between its calls in an outage. In a larger cluster it grows with the members, so that
+/// all their calls together do not.
+pub(crate) fn longest_backoff(failure_timeout: Duration, members: usize) -> Duration {
+    failure_timeout.mul_f64(0.5 * members.max(UNPACED_MEMBERS) as f64 / UNPACED_MEMBERS as f64)
+}

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -24,6 +25,8 @@ pub(crate) struct Shared {
     pub counters: Mutex<Counters>,
     pub open: CancellationToken,
     pub hangups: broadcast::Sender<u64>,
+    /// For each service, the connections that others have open to it.
+    pub callers: [AtomicUsize; 256],
     /// Places for the connections that this node relays.
     pub carried: Semaphore,
     /// Where others are told to dial.

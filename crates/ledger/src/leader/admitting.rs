@@ -15,6 +15,10 @@ use crate::raft::{LogId, Proposal};
 
 /// A member that falls silent again and again counts as having this share of the usual speed.
 const STUTTERING_SPEED: f64 = 0.05;
+/// The heartbeats and assignments of so many members take one of the leader's cores. See `journal/decisions/lost-racks.md`.
+const MEMBERS_A_CORE: f64 = 800.0;
+/// A leader that has less than this fraction of its cores left counts as slow. Until then a smaller share of the work will do.
+const BUSY_LEADING: f64 = 0.8;
 
 impl Office {
     /// Runs after every commit. The timeout is for what changes without one, such as who is answering.
@@ -135,6 +139,10 @@ impl Office {
         grade(nodes, &healths);
         let stutterers = nodes.iter_mut().filter(|node| detector.stutters(node.peer.id, now));
         stutterers.for_each(|node| node.speed = node.speed.min(STUTTERING_SPEED));
+        let members = nodes.len();
+        if let Some(own) = nodes.iter_mut().find(|node| node.peer.address == self.context.address) {
+            own.speed = own.speed.min(speed_of_leader(members, own.threads));
+        }
         let is_awaited = |id| !detector.is_answering(id, now) && !detector.refuses(id);
         let awaits_some = nodes.iter().any(|node| is_awaited(node.peer.id));
         drop(detector);
@@ -156,4 +164,10 @@ impl Office {
         history.settle(fit, home.iter().map(|node| node.peer.id).collect());
         home.iter().filter(|node| node.runs.is_empty()).map(|node| node.peer).collect()
     }
+}
+
+/// What leading leaves of a node's [speed](Node::speed). Its own measure would show that only after a whole gang had waited for it.
+pub(super) fn speed_of_leader(members: usize, threads: usize) -> f64 {
+    let left = 1.0 - members as f64 / (MEMBERS_A_CORE * threads.max(1) as f64);
+    if left < BUSY_LEADING { left.max(STUTTERING_SPEED) } else { 1.0 }
 }

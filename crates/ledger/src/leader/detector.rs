@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use record::MemberId;
 use record::admission::Health;
 
+use crate::config::longest_backoff;
+
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
 const MASS_SILENCE_FACTOR: u32 = 3;
 /// A silence is held against a member for this many failure timeouts.
@@ -104,9 +106,11 @@ impl Detector {
             && !self.suspects.contains_key(&member)
     }
 
-    /// Whether its next heartbeat is overdue by a quarter of their interval.
+    /// Whether its next heartbeat is overdue by a quarter of their interval. The first is due at once: members that have had no
+    /// leader are already calling.
     pub fn is_late(&self, member: MemberId, now: Instant) -> bool {
-        self.silence(member, now) > self.timeout * 5 / 16
+        let interval = if self.heard.contains_key(&member) { self.timeout / 4 } else { Duration::ZERO };
+        self.silence(member, now) > interval + self.timeout / 16
     }
 
     /// Then the likely cause is an overloaded machine or network, which moving work would only load further.
@@ -168,7 +172,9 @@ impl Detector {
 
     /// The members to evict.
     pub fn overdue(&mut self, members: &[MemberId], now: Instant) -> Vec<MemberId> {
-        let longest = self.timeout * MASS_SILENCE_FACTOR;
+        // After an outage, a crowd comes back over as long as its members pause between their calls.
+        let doubt = longest_backoff(self.timeout, members.len()) + self.timeout / 2;
+        let longest = doubt + self.timeout * (MASS_SILENCE_FACTOR - 1);
         self.heard.retain(|_, heard| now - heard.at < longest * 2);
         self.suspects.retain(|id, _| members.contains(id));
         self.silences.retain(|id, _| members.contains(id));
@@ -178,9 +184,14 @@ impl Detector {
             self.last_mass_silence = Some(now);
         }
         // The doubt outlasts its cause, or the last third of a crowd that is coming back would be evicted.
-        let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < self.timeout);
+        let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < doubt);
         let limit = if in_doubt { longest } else { self.timeout };
         let missed = self.missed.filter(|&(_, since)| now - since > self.timeout).map(|(member, _)| member);
-        members.iter().filter(|&&id| self.silence(id, now) > limit || missed == Some(id)).copied().collect()
+        let limit_of = |id| if self.heard.contains_key(&id) { limit } else { limit.max(doubt) };
+        members
+            .iter()
+            .filter(|&&id| self.silence(id, now) > limit_of(id) || missed == Some(id))
+            .copied()
+            .collect()
     }
 }

@@ -9,10 +9,10 @@ use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use futures_util::{FutureExt, StreamExt};
+use tokio::time::{MissedTickBehavior, interval_at, timeout};
 use transport::Peer;
 
 use super::Office;
@@ -26,8 +26,9 @@ const MOST_PROBES: usize = 64;
 impl Office {
     /// The `predecessor` is the last leader, whose death is the likeliest cause of this one's election.
     pub(super) async fn keep_probing(&self, predecessor: Option<SocketAddr>) {
-        let (mut hangups, mut ticks) =
-            (self.context.endpoint.hangups(), interval(self.context.config.tick() / 2));
+        let (mut hangups, tick) = (self.context.endpoint.hangups(), self.context.config.tick());
+        // The heartbeats that have waited for this office are read first.
+        let mut ticks = interval_at((Instant::now() + tick).into(), tick / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut probes, mut probed) = (FuturesUnordered::new(), BTreeSet::new());
         let mut suspects = self.other_members(|peer| Some(peer.address) == predecessor);
@@ -74,18 +75,21 @@ impl Office {
         self.detector.lock().suspect(id, began);
         let mut witnesses = context.directory.borrow().voters.clone();
         witnesses.retain(|&voter| voter != context.address);
-        let (own, theirs) =
-            tokio::join!(ping_past_a_death(context, address), reached_by(context, address, &witnesses));
-        if own.is_ok() || theirs.contains(&true) {
+        // Its own answer ends the probe, which would otherwise keep its place for as long as a dead witness is waited for.
+        let failure = async { ping_past_a_death(context, address).await.err().ok_or(()) };
+        let testimony = reached_by(context, address, &witnesses).map(Ok);
+        let Some((why, theirs)) =
+            tokio::try_join!(failure, testimony).ok().filter(|it| !it.1.contains(&true))
+        else {
             return self.detector.lock().acquit(id);
-        }
+        };
         let commands = {
             let (state, mut detector, now) =
                 (self.voter.record.state(), self.detector.lock(), Instant::now());
             let members = Vec::from_iter(state.members().map(|member| member.peer.id));
             if detector.has_heard_since(id, began) {
                 Vec::new()
-            } else if own == Err(transport::Error::Unreachable(ErrorKind::ConnectionRefused)) {
+            } else if why == transport::Error::Unreachable(ErrorKind::ConnectionRefused) {
                 detector.note_refusal(id);
                 Vec::from_iter(state.runs_of(id).next().map(|_| Command::Lose(id)))
             } else if theirs.is_empty() || detector.are_many_late(&members, now) {
@@ -96,7 +100,7 @@ impl Office {
                 runs.into_iter().map(|run| Command::Exclude { run, member: id }).collect()
             }
         };
-        if let (Err(why), false) = (own, commands.is_empty()) {
+        if !commands.is_empty() {
             tracing::warn!(%peer, %why, "moving the work of a member that does not answer");
             join_all(commands.into_iter().map(|command| self.propose(command))).await;
         }

@@ -5,10 +5,12 @@ use std::time::{Duration, Instant};
 use proptest::prelude::*;
 use transport::Peer;
 
+use super::admitting::speed_of_leader;
 use super::complaints::Complaints;
 use super::detector::Detector;
 use super::voters::Standing::{self, *};
 use super::voters::choose;
+use crate::config::longest_backoff;
 use crate::{Member, Profile};
 
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -48,6 +50,35 @@ fn the_last_of_a_crowd_have_time_to_come_back() {
     assert_eq!(detector.overdue(&members, at(6)), []);
     (0..99).for_each(|member| detector.hear(member, true, at(9)));
     assert_eq!(detector.overdue(&members, at(9)), [99]);
+}
+
+#[test]
+fn a_larger_crowd_has_as_long_to_come_back_as_its_members_pause() {
+    let (at, members) = (clock(), Vec::from_iter(0..1000));
+    let mut detector = Detector::new(TIMEOUT, at(0));
+    // One pause, and a call to a silent voter.
+    let last = longest_backoff(TIMEOUT, members.len()).as_secs() + 2;
+    for second in 0..=last {
+        let back = if second < 3 { 0 } else { 900 };
+        (0..back).for_each(|member| detector.hear(member, true, at(second)));
+        assert_eq!(detector.overdue(&members, at(second)), []);
+    }
+    (0..999).for_each(|member| detector.hear(member, true, at(2 * last)));
+    assert_eq!(detector.overdue(&members, at(2 * last)), [999]);
+}
+
+#[test]
+fn a_member_that_has_not_called_a_new_leader_is_late_sooner_than_one_that_has() {
+    let at = clock();
+    let mut detector = Detector::new(TIMEOUT, at(0));
+    detector.hear(1, true, at(0));
+    assert_eq!([1, 2].map(|member| detector.is_late(member, at(1))), [false, true]);
+}
+
+#[test]
+fn a_leader_counts_as_slow_only_where_leading_takes_much_of_its_cores() {
+    let speeds = [(28, 1), (499, 8), (499, 1)].map(|(members, threads)| speed_of_leader(members, threads));
+    assert!(speeds[..2] == [1.0; 2] && speeds[2] < 0.5, "{speeds:?}");
 }
 
 #[test]

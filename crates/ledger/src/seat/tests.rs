@@ -1,28 +1,33 @@
-//! Fences on real ledgers, against a puppet that asks for their votes at a moment of the test's choosing.
+//! Real ledgers, against a puppet that asks for their votes or sends them heartbeats at a moment of the test's choosing.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use openraft::EntryPayload;
 use openraft::raft::VoteRequest;
-use record::Profile;
+use record::admission::Health;
+use record::{Member, Profile};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use transport::{Endpoint, Secret};
 
 use super::network::Message;
 use crate::config::Config;
-use crate::context::Context;
+use crate::context::{Context, OVERDUE_BEATS_AT_ONCE};
 use crate::directory::{Directory, Lineage};
 use crate::disk::folder::Folder;
 use crate::disk::store::Write;
 use crate::identity::{ClusterId, Credential, Launch, Seeds};
 use crate::raft::{Entry, LogId, Vote};
+use crate::recovery::Event;
+use crate::relaying::answer_call;
 use crate::survey::{self, Question};
-use crate::wire::Service;
+use crate::wire::{Answer, Beat, Call, Request, Service};
 
 const CLUSTER: ClusterId = ClusterId(1);
 
@@ -64,6 +69,31 @@ impl Stage {
         let config =
             Config { failure_timeout: Duration::from_secs(2), ..Config::new(Vec::new(), Profile::default()) };
         (Arc::new(Context::new(config, endpoint.unwrap(), &folder)), folder)
+    }
+
+    /// Three voters that do not time out, of which the first leads and holds every heartbeat for good. It counts those.
+    async fn with_a_stuck_leader(&self) -> (Vec<Arc<Context>>, Arc<AtomicUsize>) {
+        let mut voters = Vec::new();
+        for node in 0..3 {
+            let (mut context, folder) = self.puppet(node, self.log(3, 3)).await;
+            Arc::get_mut(&mut context).unwrap().config.failure_timeout = Duration::from_secs(60);
+            super::start(&context, folder);
+            context.serve(Service::Beats, answer_call);
+            voters.push(context);
+        }
+        let leader = || voters.iter().position(|it| it.office.borrow().is_some());
+        let is_known = |it: &Arc<Context>| {
+            it.voter.borrow().as_ref().is_some_and(|it| it.leader().is_some() && it.is_caught_up())
+        };
+        eventually("all know of a leader", async || leader().is_some() && voters.iter().all(is_known)).await;
+        let (leader, held) = (leader().unwrap(), Arc::new(AtomicUsize::default()));
+        voters.swap(0, leader);
+        let counted = held.clone();
+        voters[0].endpoint.serve(Service::Beats as u8, move |_, request| {
+            counted.fetch_add(usize::from(!request.is_empty()), Relaxed);
+            std::future::pending()
+        });
+        (voters, held)
     }
 
     async fn start(&self, node: u16, disk: Vec<Write>) -> Arc<Context> {
@@ -131,4 +161,32 @@ async fn a_seed_without_a_log_lifts_its_fences() {
     assert_eq!(fences(), 1);
     super::start(&fenced, folder);
     eventually("the fence is lifted", async || fences() == 0).await;
+}
+
+#[tokio::test]
+async fn a_voter_relays_few_overdue_heartbeats_and_answers_them_all_once_it_is_elected() {
+    let stage = Stage::new();
+    let (voters, relayed) = stage.with_a_stuck_leader().await;
+    let (member, _folder) = stage.puppet(3, Vec::new()).await;
+    let beat = Beat {
+        member: Member { peer: member.endpoint.me(), disk: 3, profile: Profile::default(), leaving: false },
+        version: Some(1),
+        can_vote: false,
+        health: Health::default(),
+        complaints: Vec::new(),
+    };
+    let call = Call { request: Request::Beat(beat), relay_to: voters.iter().map(|it| it.address).collect() };
+    member.step(Event::Committed(&voters[1].directory.borrow().clone()));
+    let canvass =
+        |_| member.call::<Answer>(voters[1].address, Service::Beats, &call, Duration::from_secs(90));
+    let election = async {
+        eventually("some are relayed", async || relayed.load(Relaxed) >= OVERDUE_BEATS_AT_ONCE).await;
+        // Calls on one connection arrive in order.
+        member.ping(voters[1].address).await.unwrap();
+        let leader = voters[0].voter.borrow().clone().unwrap();
+        leader.raft.trigger().transfer_leader(voters[1].address).await.unwrap();
+    };
+    let (answers, ()) = tokio::join!(join_all((0..3 * OVERDUE_BEATS_AT_ONCE).map(canvass)), election);
+    assert!(answers.iter().all(|answer| matches!(answer, Ok(Answer::Settled(_)))), "{answers:?}");
+    assert_eq!(relayed.load(Relaxed), OVERDUE_BEATS_AT_ONCE);
 }
