@@ -26,4 +26,12 @@ A voter's machine had no idle time: 57% went to the kernel and its tunnel, 33% t
 **It costs** up to 2 s more for a member without a vote to find the leader after a long outage.
 
 **It is only eased.** The same two clusters, at 0df881fa, lost several leaders each, and had all 499 members only after 80 and 90 s. That is one run. The voters' machines were still idle for only a seventh of the time.
-A member's calls should probably be paced by the size of its cluster, which it does not know. The change to the leader's probes has no test.
+The change to the leader's probes has no test.
+
+## Pacing by the cluster's size
+
+- A voter answers a ping with the number of its callers. Beyond 250, a member's longest pause grows in proportion: 4 s among 500, and 8 s among 1,000. So the searches and canvasses of all members together stay at about 500 calls a second, over five voters.
+- A voter relays 32 copies of overdue heartbeats at a time. A slow leader used to get five for each member.
+- A leader allows for those pauses before it evicts a member that it has not heard yet, or a crowd. Probes move work no later than before.
+
+**What still grows with the cluster** is what it also sends in health, and one call from each member every 10 s. The two clusters have **not been run again,** so this is shown only by unit tests. One core may simply be too little for two leaders of 499.

@@ -68,7 +68,7 @@ The release build of 6a1908e2 took these side by side on 32 cores, at a load of 
 | 800,000 sites on 28 nodes, with the leader killed | 1 | 3 | 3.7e-11 |
 | `scripts/test-upgrade`, from each of the two | | | 24 of 24 |
 
-Nothing was changed about short evaluations passing a wide one, so that wait can still come on crowded cores.
+Nothing was changed about short evaluations passing a wide one, so that wait could still come on crowded cores. It was [bounded later](../decisions/lost-racks.md#a-wide-evaluation-behind-short-ones).
 
 The searches against exact values found nothing over its bound on that build: 268 points on rings of over 16,384 sites (the worst at 0.48 of its bound), 960 small problems, and 192 flipped bits.
 The same number of ring points gave way as with 49cfcac6. In passing, four points on a sphere of 25,000 sites took 8.3 core-seconds against 6.7 with 2bd36ceb: one run on crowded cores, not followed up.

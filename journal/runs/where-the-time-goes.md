@@ -90,7 +90,7 @@ Neither had a failure or a second attempt. The 332 points that both reached agre
 The ratio flatters: the quicker program is further along its paths within the window, where points are cheaper, and the hosts' other guests may have changed between the runs.
 On other machines 2bd36ceb once gave 11,800, with 61 core-seconds of tasks for a point. Here it needed 111, and 0df881fa needed 76.
 
-The twelve first points took 18 to 39 s, and then 14 to 18 s, but for one of 30 s on a gang of only 27. These are 64 traces of 0df881fa:
+The twelve first points took 18 to 39 s, and then 14 to 18 s, but for one of 30 s. Another had a gang of only 27 ([why](../decisions/lost-racks.md#first-points-and-shares)). These are 64 traces of 0df881fa:
 
 | Phase | Half had ended | 90% | The last | A node's tasks | Its wait before them | The last tenth's work, over the mean |
 |---|---|---|---|---|---|---|
