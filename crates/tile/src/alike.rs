@@ -3,12 +3,12 @@
 //! It is a Cholesky factorization. Each vector lane does the sums of one row, in the order of the columns, so the width of
 //! the CPU's vectors changes no result.
 
+use crate::kernels::family::Family;
+use crate::kernels::unroll;
 use crate::{Dense, PANEL, vectorized};
 
 type Column = [f64; PANEL];
 
-/// This many columns are updated together, so that they share their loads.
-const TOGETHER: usize = 4;
 /// A pivot is raised to at least this share of its diagonal entry.
 const LEAST_PIVOT: f64 = 1e-12;
 
@@ -23,11 +23,24 @@ pub struct LastUnknowns {
 }
 
 impl LastUnknowns {
-    /// The last `wanted` unknowns, for a symmetric matrix. The rows of `sides` are the right-hand sides, at most [`PANEL`]
+    /// The last `wanted` unknowns, for a symmetric matrix. No panel of it is read beyond its square on the diagonal. The rows of `sides` are the right-hand sides, at most [`PANEL`]
     /// of them. `growth` is the rate at which each diagonal entry grows, for the [slopes](Self::slopes), or else empty.
     ///
     /// It never fails. If the matrix is all but singular, the result is that of one with a slightly larger diagonal.
-    pub fn of(mut matrix: Dense, mut sides: Dense, wanted: usize, growth: &[f64]) -> Self {
+    pub fn of(matrix: Dense, sides: Dense, wanted: usize, growth: &[f64]) -> Self {
+        match Family::current().has_avx512() {
+            true => Self::by_columns::<8>(matrix, sides, wanted, growth),
+            false => Self::by_columns::<2>(matrix, sides, wanted, growth),
+        }
+    }
+
+    /// `N` columns are updated together, so that they share their loads. Their sums must fit in the registers.
+    fn by_columns<const N: usize>(
+        mut matrix: Dense,
+        mut sides: Dense,
+        wanted: usize,
+        growth: &[f64],
+    ) -> Self {
         let (mut squares, mut slopes) = ([0.0; PANEL], Vec::new());
         let order = matrix.rows();
         let (mut factor, mut reciprocals) = (Vec::<&[Column]>::new(), Vec::with_capacity(order));
@@ -36,19 +49,11 @@ impl LastUnknowns {
             #[inline(always)]
             || {
                 for (first, panel) in (0..).step_by(PANEL).zip(matrix.panels_mut()) {
-                    substitute(&mut panel[..first], &factor, &reciprocals);
-                    for column in first..order.min(first + PANEL) {
-                        let (before, rest) = panel.split_at_mut(column);
-                        let (lane, least) = (column - first, LEAST_PIVOT * rest[0][column - first]);
-                        rest[0][lane] += least;
-                        subtract::<1>(rest, before, before, lane);
-                        let reciprocal = rest[0][lane].max(least).sqrt().recip();
-                        rest[0] = rest[0].map(|entry| entry * reciprocal);
-                        reciprocals.push(reciprocal);
-                    }
+                    substitute::<N>(&mut panel[..first], &factor, &reciprocals);
+                    factor_diagonal::<N>(&mut panel[..order.min(first + PANEL)], first, &mut reciprocals);
                     factor.push(panel);
                 }
-                substitute(&mut row[..order], &factor, &reciprocals);
+                substitute::<N>(&mut row[..order], &factor, &reciprocals);
                 for whitened in &row[..order] {
                     squares.iter_mut().zip(whitened).for_each(|(sum, entry)| *sum += entry * entry);
                 }
@@ -109,17 +114,41 @@ fn backward(vector: &mut [f64], factor: &[&[Column]], reciprocals: &[f64]) {
 
 /// Multiplies a panel by the inverse of the factor's transpose.
 #[inline(always)]
-fn substitute(panel: &mut [Column], factor: &[&[Column]], reciprocals: &[f64]) {
-    for first in (0..panel.len()).step_by(TOGETHER) {
+fn substitute<const N: usize>(panel: &mut [Column], factor: &[&[Column]], reciprocals: &[f64]) {
+    for first in (0..panel.len()).step_by(N) {
         let ((before, rest), rows) = (panel.split_at_mut(first), factor[first / PANEL]);
-        let from = if rest.len() >= TOGETHER { first } else { 0 };
+        let from = if rest.len() >= N { first } else { 0 };
         if from > 0 {
-            subtract::<TOGETHER>(rest, before, rows, first % PANEL);
+            subtract::<N>(rest, before, rows, first % PANEL);
         }
-        for (column, reciprocal) in (first..panel.len().min(first + TOGETHER)).zip(&reciprocals[first..]) {
+        for (column, reciprocal) in (first..panel.len().min(first + N)).zip(&reciprocals[first..]) {
             let (before, rest) = panel.split_at_mut(column);
             subtract::<1>(rest, &before[from..], &rows[from..], column % PANEL);
             rest[0] = rest[0].map(|entry| entry * reciprocal);
+        }
+    }
+}
+
+/// Factors the last columns of a panel, from `first` on, once the others are done. Appends the reciprocals of their pivots.
+#[inline(always)]
+fn factor_diagonal<const N: usize>(panel: &mut [Column], first: usize, reciprocals: &mut Vec<f64>) {
+    let mut least = [0.0; PANEL];
+    for (lane, column) in panel[first..].iter_mut().enumerate() {
+        least[lane] = LEAST_PIVOT * column[lane];
+        column[lane] += least[lane];
+    }
+    for group in (first..panel.len()).step_by(N) {
+        let (before, rest) = panel.split_at_mut(group);
+        let from = if rest.len() >= N { group } else { 0 };
+        if from > 0 {
+            subtract::<N>(rest, before, before, group - first);
+        }
+        for column in group..panel.len().min(group + N) {
+            let ((before, rest), lane) = (panel.split_at_mut(column), column - first);
+            subtract::<1>(rest, &before[from..], &before[from..], lane);
+            let reciprocal = rest[0][lane].max(least[lane]).sqrt().recip();
+            rest[0] = rest[0].map(|entry| entry * reciprocal);
+            reciprocals.push(reciprocal);
         }
     }
 }
@@ -129,9 +158,12 @@ fn substitute(panel: &mut [Column], factor: &[&[Column]], reciprocals: &[f64]) {
 fn subtract<const N: usize>(sums: &mut [Column], columns: &[Column], rows: &[Column], lane: usize) {
     let mut kept: [Column; N] = *sums.first_chunk().expect("there are so many");
     for (column, weights) in columns.iter().zip(rows) {
-        for (sum, &weight) in kept.iter_mut().zip(&weights[lane..lane + N]) {
-            *sum = less_multiple(*sum, column, weight);
-        }
+        let weights = &weights[lane..lane + N];
+        unroll!(nth in [0 1 2 3 4 5 6 7] {
+            if nth < N {
+                kept[nth] = less_multiple(kept[nth], column, weights[nth]);
+            }
+        });
     }
     sums[..N].copy_from_slice(&kept);
 }
@@ -182,6 +214,21 @@ mod tests {
                 assert!((slope - (above[0] - below[0]) / 2e-6).abs() < 1e-6, "{order}");
             }
             assert_eq!(at.slopes.len(), order.min(20));
+        }
+    }
+
+    #[test]
+    fn neither_the_columns_that_go_together_nor_the_upper_triangle_change_a_bit() {
+        for order in [3, 21, 70, 96] {
+            let entry = |r: usize, c: usize| (-(r.abs_diff(c) as f64).powf(1.5) / 9.0).exp();
+            let sides = || Dense::from_fn(2, order, |side, site| ((side + 1) as f64 * site as f64).cos());
+            let lower = |r: usize, c: usize| if c / PANEL > r / PANEL { f64::NAN } else { entry(r, c) };
+            let growth = vec![1.0; order];
+            let [two, eight] = [
+                LastUnknowns::by_columns::<2>(Dense::from_fn(order, order, entry), sides(), 3, &growth),
+                LastUnknowns::by_columns::<8>(Dense::from_fn(order, order, lower), sides(), 3, &growth),
+            ];
+            assert_eq!((two.solved, two.squares, two.slopes), (eight.solved, eight.squares, eight.slopes));
         }
     }
 

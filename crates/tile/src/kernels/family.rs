@@ -102,6 +102,11 @@ impl Family {
         true
     }
 
+    /// Whether it has 32 registers of eight doubles.
+    pub fn has_avx512(self) -> bool {
+        !matches!(self.0, Kind::Portable | Kind::Avx2)
+    }
+
     pub fn name(self) -> &'static str {
         match self.0 {
             Kind::Portable => "portable",

@@ -57,4 +57,4 @@ macro_rules! unroll {
         })*
     };
 }
-use unroll;
+pub(crate) use unroll;
