@@ -28,6 +28,9 @@ const MOST_DRIFT: f64 = 1.6;
 const MOST_AT_ONCE: f64 = 0.7;
 /// With a smaller nugget, as a share of the sill, the weights hardly depend on it. To make them last would gain little.
 const LEAST_NUGGET: f64 = 1e-4;
+/// From this many sites a fit's first point takes weights that last, which makes it up to a tenth dearer. That is lost if the fit has
+/// no second point. But plain ones are made again at the next two points, and then cost an anchor.
+const FEWEST_SITES_AT_FIRST: usize = 200_000;
 
 /// The model whose weights an attempt is to take, if its point has drifted so far from that of the `kept` ones. In a layer,
 /// others would put the variables of a cell in another order, so those stay.
@@ -47,6 +50,13 @@ pub(super) fn model_for(setup: &Setup, sites: &Sites, kept: Model, drift: f64) -
 /// Whether weights that last would pay at a later point of a fit. A search by gradients ends after a few points.
 pub(super) fn may_last(setup: &Setup) -> bool {
     setup.gradient.is_empty() && setup.model.nugget() >= LEAST_NUGGET * setup.model.sill()
+}
+
+/// Whether an anchor on these `sites` is to take weights that last. It may be the first point of its fit.
+pub(super) fn are_to_last(setup: &Setup, sites: &Sites, is_first: bool) -> bool {
+    (!is_first || sites.len() >= FEWEST_SITES_AT_FIRST)
+        && may_last(setup)
+        && Extent::of(sites) == Extent::Surface
 }
 
 /// How far apart two points are, in what the weights depend on.
@@ -73,15 +83,33 @@ mod tests {
     use super::*;
     use crate::Attempt;
 
-    /// The nugget of the weights that a point with a nugget of 0.1 takes, after a drift of 1 from those for 0.4.
-    fn nugget_for(sites: usize, weights_last: bool) -> f64 {
+    /// So many sites on a surface, and a point with a nugget of 0.1.
+    fn case(sites: usize) -> (Problem, Setup) {
         let row = |site: usize| format!("{},{site},1\n", site * 7_919 % sites);
         let csv = format!("x,y,value\n{}", String::from_iter((0..sites).map(row)));
         let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
         let model = Model::matern(1.0, 100.0, 0.5, 0.1);
-        let mut setup = Attempt::first(Request::at(model), sites).setup(&problem, &problem).unwrap();
+        let setup = Attempt::first(Request::at(model), sites).setup(&problem, &problem).unwrap();
+        (problem, setup)
+    }
+
+    #[test]
+    fn a_first_point_takes_weights_that_last_only_on_many_sites_and_without_a_gradient() {
+        let ((few, setup), (many, mut of_many)) = (case(20_000), case(FEWEST_SITES_AT_FIRST));
+        assert_eq!(
+            [true, false].map(|is_first| are_to_last(&setup, few.dataset().sites(), is_first)),
+            [false, true]
+        );
+        assert!(are_to_last(&of_many, many.dataset().sites(), true));
+        of_many.gradient = vec![0];
+        assert!(!are_to_last(&of_many, many.dataset().sites(), true));
+    }
+
+    /// The nugget of the weights that such a point takes, after a drift of 1 from those for 0.4.
+    fn nugget_for(sites: usize, weights_last: bool) -> f64 {
+        let (problem, mut setup) = case(sites);
         (setup.guess, setup.weights_last) = (Some(Guess { size: 0.2, misfit: 1.0 }), weights_last);
-        model_for(&setup, problem.dataset().sites(), model.with("nugget", 0.4), 1.0).nugget()
+        model_for(&setup, problem.dataset().sites(), setup.model.with("nugget", 0.4), 1.0).nugget()
     }
 
     #[test]
