@@ -187,6 +187,11 @@ fn early_patches_change_no_bit_and_a_fault_in_them_is_caught() {
         };
         let (answer, visits) = run(usize::MAX);
         assert_eq!(answer.unwrap().checksum, truth.checksum);
-        assert!(run(visits / 4).0.is_none());
+        // Some pairs are made for predictors that no block then takes. A fault in one of those must change no bit.
+        let is_caught = |nth: usize| {
+            let answer = run(visits / 4 + 100 * nth).0;
+            answer.inspect(|it| assert_eq!(it.checksum, truth.checksum)).is_none()
+        };
+        assert!((0..4).any(is_caught));
     }
 }
