@@ -51,7 +51,7 @@ The model's machines stall at random, so the second row is noisy. Without krigin
 | | By itself |
 |---|---|
 | A series fetches its further columns of moments while it translates | Its last product fell from 4.8% of the phase to 3.5 on `medium` |
-| A block's basis is tested once, and later tasks compare its fingerprint | Two tests in three go, of about 1% of the phase. "All else" fell by 0.3 to 0.6 µs |
+| A block's basis is tested once, and later tasks compare its fingerprint | Two tests in three go, of about 1% of the phase. "All else" fell by 0.3 to 0.6 µs. **Reverted in review:** a fingerprint is a sum, so it misses numbers that have changed places, and two opposite flips of one bit. The test of orthogonality sees both |
 | A mixing for smooth quads rotates only the eight rows that it reads | By a count, 9% of its multiply-adds with AVX2, or 0.4% of the phase on `cities`. It was too small to time |
 
 Together they about pay for the tighter orders of the series, which cost 5% of its time by an estimate.
