@@ -339,6 +339,24 @@ fn nor_does_work_that_changes_hands() {
     all_pass(seeds("0..24"), "lent a tile", |seed, draw| survives_loans(seed, draw, &subjects));
 }
 
+/// A patch in a layer reads slices of other nodes' kriging weights, and a fine product reads its owner's bundle.
+#[test]
+fn nor_do_loans_that_read_other_nodes_tiles() {
+    let model = covariance::Model::matern(1.0, 2.0, 0.5, 0.05);
+    let in_a_layer = |[x, y]: [f64; 2]| format!("{},{},{}", 16.0 * x, y / 4.0, (1e4 * y).fract() / 1e2);
+    let subjects: [Subject; 2] = [
+        (
+            reshaped(model, 3_001, in_a_layer, "x,y,z"),
+            Box::new(move |tile| multiscale(Request::at(model), 3, tile)),
+        ),
+        (
+            problem(Case::Cities, 2_900),
+            Box::new(move |tile| multiscale(far_field(Case::Cities.model()), 2, tile)),
+        ),
+    ];
+    all_pass(seeds("0..6"), "lent a tile", |seed, draw| survives_loans(seed, draw, &subjects));
+}
+
 /// The oldest of three members gives way to a newcomer so often that none lives as long as a calm run takes.
 #[test]
 fn a_run_that_outlasts_each_of_its_nodes_ends_with_the_same_bits() {
