@@ -25,3 +25,4 @@
 Seeds 4005342, 4011622, 4016801 and 4017563 moved a voter after the third node had been away for long enough to lose its seat. One of two voters [cannot move](../decisions/small-clusters.md#where-waiting-is-the-only-safe-answer), so the simulator demanded what the design rules out.
 
 It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
+Only the scene of random faults has this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.

@@ -36,7 +36,7 @@ pub struct World {
     /// Log entries between snapshots. A former voter erases its log after an eighth of that.
     pub snapshot_every: u64,
     addresses_given: u8,
-    /// The last machine that got a new address, and the one that it had.
+    /// The machine that has [moved at any time](Self::readdress_at_any_time) since the last healing, and the address that it had.
     moved: Option<(Node, SocketAddr)>,
 }
 
@@ -182,7 +182,7 @@ impl World {
 impl World {
     /// Waits until each of these nodes has acknowledged a write.
     ///
-    /// One of only two voters cannot move, as the manual says. If one has, it must work once it has its address back.
+    /// One of only two voters cannot move, as the manual says. If one has by chance, it must work once it has its address back.
     pub fn expect_work(&mut self, nodes: &[Node]) {
         // A write that is under way may be an old one.
         let wanted = Vec::from_iter(nodes.iter().map(|&node| (node, self.machines[node].writes() + 2)));
@@ -223,6 +223,7 @@ impl World {
         members.iter().for_each(|&node| self.machines[node].is_paused = false);
         self.start(&members);
         self.expect_work(&members);
+        self.moved = None;
         self.until("the voters were in place", |world| world.is_settled());
         self.audit(any(&members));
     }
@@ -326,8 +327,13 @@ impl World {
 
     pub fn readdress(&mut self, node: Node) {
         self.addresses_given += 1;
-        self.moved = Some((node, self.machines[node].address));
         self.move_to(node, address(self.addresses_given));
+    }
+
+    /// The same, though it may be one of only two voters by now. No other move excuses a wait.
+    pub fn readdress_at_any_time(&mut self, node: Node) {
+        self.moved = Some((node, self.machines[node].address));
+        self.readdress(node);
     }
 
     fn move_to(&mut self, node: Node, address: SocketAddr) {

@@ -19,7 +19,7 @@ pub fn random_faults(world: &mut World) {
             match old.take_if(|_| rand::random_ratio(1, 5)) {
                 Some(old) => {
                     if rand::random_ratio(1, 4) {
-                        world.readdress(victim)
+                        world.readdress_at_any_time(victim)
                     } else {
                         spoil(world, victim, &old)
                     }
