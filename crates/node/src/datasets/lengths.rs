@@ -3,9 +3,11 @@
 //! The ledger's list of 400 parts has about 100 kB. If a gang of hundreds asks for it at once, the leader loses its quorum
 //! (`journal/decisions/hundred-million.md`). So one member asks, and the others hear the lengths along a tree.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use geometry::stored::Home;
 use ledger::{Digest, Ledger, Run};
 use serde::{Deserialize, Serialize};
@@ -46,11 +48,21 @@ pub(super) async fn of(
         let known = match (own, source(run, Home::Everyone, me)) {
             (Some(own), _) => Some(own.store.parts.clone()),
             (None, parent) if parent == me => None,
-            (None, parent) => calls::ask(endpoint, parent, &Lengths(dataset.hash), PATIENCE).await.flatten(),
+            (None, parent) => hear(run, parent, (endpoint, ledger)).await,
         };
         if let Some(lengths) = known.filter(|it| it.iter().sum::<usize>() == dataset.n) {
             return Ok(lengths);
         }
     }
     Ok(ledger.with_parts(dataset.clone()).await?.files().iter().map(|part| part.n).collect())
+}
+
+/// The wait ends when the `parent` leaves the gang. Otherwise all the members below a silent one would run out of patience together.
+async fn hear(run: &Run, parent: SocketAddr, (endpoint, ledger): (&Endpoint, &Ledger)) -> Option<Vec<usize>> {
+    let (question, mut assignments) = (Lengths(run.dataset.hash), ledger.assignments());
+    let has_left = |now: &Run| now.run == run.run && now.survivors().iter().all(|it| it.address != parent);
+    tokio::select! {
+        answer = calls::ask(endpoint, parent, &question, PATIENCE) => answer?,
+        () = assignments.wait_for(|now| now.runs.iter().any(has_left)).map(drop) => None,
+    }
 }
