@@ -186,11 +186,12 @@ fn early_patches_change_no_bit_and_a_fault_in_them_is_caught() {
             (if let Verdict::Answer(answer) = verdict { Some(answer) } else { None }, visits.get())
         };
         let (answer, visits) = run(usize::MAX);
-        assert_eq!(answer.unwrap().checksum, truth.checksum);
+        let bits = |it: &Answer| (it.checksum, it.loglik.to_bits(), it.error_bound.to_bits());
+        assert_eq!(bits(&answer.unwrap()), bits(&truth));
         // Some pairs are made for predictors that no block then takes. A fault in one of those must change no bit.
         let is_caught = |nth: usize| {
             let answer = run(visits / 4 + 100 * nth).0;
-            answer.inspect(|it| assert_eq!(it.checksum, truth.checksum)).is_none()
+            answer.inspect(|it| assert_eq!(bits(it), bits(&truth))).is_none()
         };
         assert!((0..4).any(is_caught));
     }
