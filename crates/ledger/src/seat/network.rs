@@ -122,7 +122,9 @@ impl Link {
             let lacking: Vec<PageId> = self.send(Message::Offer(offered.to_vec())).await?;
             for some in archive::lots(&self.network.store, &lacking) {
                 let pages = archive::read(&self.network.store, some).await.map_err(unreadable)?;
-                self.send::<()>(Message::Pages(pages)).await?;
+                for message in archive::messages(&pages) {
+                    self.send::<()>(Message::Pages(message.to_vec())).await?;
+                }
             }
         }
         Ok(())

@@ -247,9 +247,18 @@ impl<'a> Cluster<'a> {
         let has_room = |i: usize| !self.shunned.contains(&i) && room_on(i) >= footprint(&job.demand, width);
         let may_use = |i: usize| self.has_slot(i, queue) && self.may_use(i, (job, queue), access, is_quick);
         let open = (0..self.nodes.len()).filter(|&i| may_use(i) && has_room(i));
-        let open = Vec::from_iter(open);
+        let mut open = Vec::from_iter(open);
         if open.len() < fewest_open(job, &widths) {
             return None;
+        }
+        // A narrower gang needs more of each member. A fast node that lacks that would head the gang, and let no width fit.
+        while (1..width).contains(&open.len()) {
+            let count = open.len();
+            let least = footprint(&job.demand, count).min(footprint(&job.demand, 1));
+            open.retain(|&i| room_on(i) >= least);
+            if open.len() == count {
+                break;
+            }
         }
         let mut gang = self.best_connected(open, queue, width, footprint(&job.demand, width));
 

@@ -561,10 +561,10 @@ fn wait_of_wide_points(bystander: bool) -> u64 {
         (queue.jobs[0].demand.work, queue.jobs[0].place.1) = (1000 * seconds, submitted);
         queue
     };
-    nodes[4..].iter_mut().for_each(|node| node.runs.push(Tenant { run: 0, owner: 5, memory: 4 * GIB }));
-    let mut fits = Vec::from_iter((0..5).map(|fit| point(fit, 1, 0)));
+    nodes[4..].iter_mut().for_each(|node| node.runs.push(Tenant { run: 1, owner: 5, memory: 4 * GIB }));
+    let mut fits = Vec::from_iter((0..5).map(|fit| point(fit, 1, 1)));
     // In tenths of a second.
-    let (mut asked, mut ends, mut last_run, mut longest) = ([0, 5, 10, 15, 50], [0; 5], 0, 0);
+    let (mut asked, mut ends, mut last_run, mut longest) = ([0, 5, 10, 15, 50], [0; 5], 1, 0);
     for tick in 0..50 * WIDE_SECONDS {
         for (nth, fit) in fits.iter_mut().enumerate() {
             if let Some(ended) = fit.running.pop_if(|_| tick >= ends[nth]) {
@@ -597,6 +597,14 @@ fn wait_of_wide_points(bystander: bool) -> u64 {
 fn short_points_pass_a_wide_one_only_for_a_few_of_their_own_lengths() {
     let waits = [false, true].map(wait_of_wide_points);
     assert!(waits.iter().all(|&seconds| seconds <= 20), "{waits:?}");
+}
+
+#[test]
+fn a_fast_node_with_room_only_for_a_gang_that_cannot_form_keeps_no_narrower_one_from_starting() {
+    let (mut nodes, wide) = (nodes(8), begun(queue(1, 1, 16 * GIB, 8)));
+    nodes[0].runs.push(Tenant { run: 1, owner: 5, memory: 4 * GIB });
+    (nodes[1].threads, nodes[1].memory) = (4, footprint(&wide.jobs[0].demand, 8));
+    assert_eq!(gangs(nodes, vec![wide]).remove(&1), Some(Vec::from_iter(2..8)));
 }
 
 #[test]
