@@ -24,6 +24,6 @@ It covers [the first phase](../decisions/first-phase.md), [lent products](../dec
 
 ## Not settled
 
-- An upgrade from a30d9597 by `tests/path_losses.py` replaced all four nodes, but was stopped for lack of time before its verdict. It had called four answers broken, because it expects the earlier release to lack `scale` and `slopes`, which a30d9597 has.
+- An upgrade from a30d9597 by `tests/path_losses.py` replaced all four nodes, but was stopped for lack of time before its verdict. It had called four answers broken, because it expects the earlier release to lack `scale` and `slopes`, which a30d9597 has. All 30 evaluations that ended were saved, but round the last replacement none ended for 106 s. The four nodes shared two overloaded cores; the cause was not found.
 - Bundles are in no forecast of memory. They take up to 22 MB on a node, and no large share was tried at the edge of admission.
 - The real nodes' traces were not searched for loans, so it is not known whether a kill there met one. No gang had unlike processors.
