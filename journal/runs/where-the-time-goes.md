@@ -111,3 +111,8 @@ The last nodes of the products have a quarter more time in them: [whichever mach
 - **Tasks alone take 76 core-seconds,** or 1.8 s on a perfectly busy gang. That caps these machines at 24,000 an hour. The regressions are over half of it, and the products a quarter. Each kernel that was tuned gained about a tenth.
   The largest step left is [equal boxes across spans](../decisions/couplings.md) in the far field, which needs another graph.
 - **Three barriers remain,** and each waits for a stall that no share can foresee. A product is too dear to lend.
+
+## The final program
+
+**The questions.** What does the round's last program give at full size, against 2bd36ceb in three alternating runs on fresh data? What do a lost rack and twelve whole fits cost now?
+And, on the same machines: now that members no longer crowd the leader, how long do the points of a hundred million sites take, and does their fit end?
