@@ -62,14 +62,25 @@ def test_an_admitted_evaluation_that_outgrows_its_nodes_is_stopped(tmp_path, nod
 
 
 def test_a_point_that_outgrows_its_forecast_is_stopped_on_three_nodes_that_the_kernel_limits(tmp_path):
-    """The test above is refused before it begins. This field is so smooth that its factor is far larger than usual."""
+    """The test above is refused before it begins. This field is so smooth that its check often needs a second pass, which does not fit.
+
+    About two datasets in five need it, and which ones turns on the factor's last digits. So we look for one.
+    """
     limit, smooth = 512 * MIB, POINT | {"range": 0.3, "smoothness": 4.5, "nugget": 3e-7}
     with Cluster(3, tmp_path, flags=["--memory", limit]) as cluster, contextlib.ExitStack() as limits:
         if not all([limits.enter_context(memory_limit(node["pid"], limit)) for node in cluster.nodes]):
             warnings.warn("no cgroup could be made, so only the peaks are checked")
         ids = {member["id"] for member in members(cluster).values()}
-        ended = cluster.evaluate(cluster.new_fit(cluster.upload(sites(24_000))), smooth, method="multiscale", nodes=3)
-        assert "outgrew the memory" in "".join(log.read_text() for log in tmp_path.rglob("*.log"))
+
+        def stops():
+            return sum(log.read_text().count("outgrew the memory") for log in tmp_path.rglob("*.log"))
+
+        for seed in range(20):
+            before = stops()
+            ended = cluster.evaluate(cluster.new_fit(cluster.upload(sites(24_000, seed))), smooth, method="multiscale", nodes=3)
+            if ended["state"] != "saved":
+                break
+        assert stops() > before
         assert (ended["error"]["code"], ended["error"]["retryable"]) == ("too_large", False)
         assert cluster.evaluate(cluster.new_fit(cluster.upload(sites(2000))), POINT, nodes=3)["state"] == "saved"
         after = members(cluster).values()
