@@ -7,7 +7,8 @@ and each must then show every result.
     python tests/path_losses.py wide --nodes 20 --width 18 --out FOLDER
     python tests/path_losses.py scale noise local kinds slopes stations days --out FOLDER
     python tests/path_losses.py wide --faults outage,split,mtu --out FOLDER
-    python tests/path_losses.py wide --upgrade-from OLD --out FOLDER
+    python tests/path_losses.py wide --upgrade-from FORMAT_22 --out FOLDER
+    python tests/path_losses.py wide --upgrade-from FORMAT_23 --gated --out FOLDER
 """
 
 import argparse
@@ -47,8 +48,8 @@ MODELS = {
     "stations": (164_000, 2, {"effect_variance": 0.2}, {"mean": REML}),
     "days": (82_000, 6, {"time_range": 2.0, "range": 0.03}, {"covariance": "spacetime"}),
 }
-# Earlier releases would misread these.
-GATED = {"scale", "slopes"}
+# The models that a release of format 22 would misread, or refuse on so many sites.
+GATED = {"scale", "kinds", "slopes", "stations"}
 OF_ONE = ["kill", "restart", "wipe", "power", "pause", "isolate", "mute", "deafen"]
 OUTAGE_SECONDS = 30
 
@@ -207,7 +208,7 @@ class Scene(large_losses.Scene):
 
     def ask_new_model(self, analyst, fit, node, is_last):
         """Through an upgraded node. While another is not, an answer may be refused but must not be wrong."""
-        request, is_gated = {"parameters": analyst.points[0], **analyst.options}, GATED & set(analyst.options)
+        request, is_gated = {"parameters": analyst.points[0], **analyst.options}, analyst.name in self.options.gated
         key, path = uuid.uuid4().hex, f"/v1/fits/{fit}/evaluations"
 
         def submit():
@@ -307,6 +308,7 @@ def main():
     parser.add_argument("--minutes", type=float, default=3, help="of faults")
     parser.add_argument("--faults", type=lambda names: names.split(","), default=OF_ONE)
     parser.add_argument("--upgrade-from", help="an earlier release's program, whose nodes are first upgraded in turn")
+    parser.add_argument("--gated", nargs="*", default=GATED, help="the models that must wait for the upgrade's end")
     parser.add_argument("--out", type=Path, required=True, help="new folder for the record, the logs and the disks")
     options = parser.parse_args()
     wiring = network.isolate(options.nodes)
