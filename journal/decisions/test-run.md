@@ -29,6 +29,20 @@ We also took the processor for the only limit. The longest job is now the 30,000
 
 **Not shown.** A run on two cores.
 
+## What takes the time at d898fdab
+
+The aim was three quarters of 2bd36ceb's time in a clean clone. **It is missed, and nothing was tried:** the last two clean runs took 1,264 and 1,300 s on 32 cores, and 2bd36ceb was not timed beside them.
+A clean run of 98e86fac used 32,400 core-seconds, so even a perfect queue would take 1,010 s. The table of demands divides its own, larger total so:
+
+| Jobs | Share |
+|---|---|
+| the 774 cases of `tests/bugs`, most of which start their own cluster | 48% |
+| the other tests of the program and the clients | 25% |
+| the two builds and the lints | 20% |
+| Rust's tests | 7% |
+
+So a quicker build cannot reach the aim alone. The cases of bugs would have to share clusters, and many of them kill or damage theirs. The longest single job, `test_upgrade.py`, takes about 500 s.
+
 ## Under fifteen minutes, the first time
 
 **Problem.** `.ci/run` took 1,102 s on 32 cores, and the aim is 900. The Python tests' times add up to about 830 s, and most of

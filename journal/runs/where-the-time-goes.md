@@ -1,6 +1,6 @@
 # Where the main job's time goes on 499 machines
 
-> A point waits 3.6 s at 0df881fa, six times the hardware's limit, where 2bd36ceb waits 6.6. Half of that is tasks, and a quarter is waiting at three barriers.
+> A point waits 3.9 s at d898fdab, over six times the hardware's limit, where 2bd36ceb waits 7.7. Over half of that is tasks. A lost rack still costs up to 31 s.
 
 **The question.** What does the program give at full size, and what do its machines do meanwhile? One machine has no tunnels, no stalls and no slow members, and 42 have no crowded leader.
 
@@ -116,3 +116,59 @@ The last nodes of the products have a quarter more time in them: [whichever mach
 
 **The questions.** What does the round's last program give at full size, against 2bd36ceb in three alternating runs on fresh data? What do a lost rack and twelve whole fits cost now?
 And, on the same machines: now that members no longer crowd the leader, how long do the points of a hundred million sites take, and does their fit end?
+
+Release builds of 2bd36ceb and d898fdab took turns on one new set of 499 machines with AVX-512, each time as a new cluster. Nothing had been tuned to the seed, 881207. The window is from 60 to 180 s. [The client's lines](results/last-run-on-499.txt).
+
+| Runs 1, 2 and 3 | 2bd36ceb | d898fdab |
+|---|---|---|
+| **evaluations an hour** | **5,490, 5,550, 5,700** | **10,710, 11,370, 11,220** |
+| the mean wait, s | 7.9, 7.7, 7.6 | 4.05, 3.84, 3.86 |
+| the longest, s | 26, 26, 28 | 15, 18, 16 |
+| the slowest first point, s | 40, 36, 54 | 23, 25, 22 |
+| tasks, core-seconds a point | 126, 124, 126 | 90, 85, 88 |
+| their share of a gang's time | 39, 39, 41% | 54, 49, 56% |
+| GB a point | 2.2 | 1.1, 1.0, 1.1 |
+| between two points, s | 0.13, 0.14, 0.19 | 0.09, 0.27, 0.10 |
+
+The last four rows of d898fdab's second run include the lost rack below. No evaluation failed or took a second attempt. Each run but the first was held against one of the other program, at about 250 points, and they agree to 0.2 of their bounds.
+
+**That is 1.95, 2.05 and 1.97 times. The aim of 25,000 an hour, which was 2.1 times, is missed.** 2bd36ceb has now given 11,800, 6,600 and 5,600 on three sets of machines, with other seeds and windows, so only the ratio carries over.
+It still flatters, since the quicker program is further along its paths. And a30d9597 did not run, so the step from 1.8 cannot be told from a change of machines and seed. The changes since then promised about 6% together.
+
+These are 54 traces of the first run:
+
+| Phase | Half had ended | 90% | The last | A node's tasks | Its wait before them | The last tenth's work, over the mean |
+|---|---|---|---|---|---|---|
+| basis | 0.59 | 0.65 | 0.72 | 0.12 | 0.06 | 1.01 |
+| regressions | 2.01 | 2.23 | 2.41 | 1.67 | 0.09 | 1.11 |
+| probes | 2.51 | 2.53 | 2.55 | 0.05 | **0.51** | 1.07 |
+| packages | 3.12 | 3.19 | 3.26 | 0.16 | 0.14 | 1.03 |
+| products | 3.69 | 3.81 | 3.95 | 0.76 | 0.08 | 1.09 |
+| the check | 4.10 | 4.11 | 4.12 | 0.07 | 0.14 | 0.99 |
+
+[Lent products](../decisions/lent-products.md) seem to have shortened the last wait, from 0.38 s. The longest is now that for the last regression. The machines' own use of their cores was not collected this time.
+
+**What stands in the way.** Tasks take 88 core-seconds, which caps these machines at 20,400 an hour with no waiting at all. The regressions are over half of that, and [their profile is flat](../decisions/first-phase.md).
+[Anchors and misses](../decisions/early-points.md) are only a sixth. No tuning that we know gives 25,000 here; it takes a method with less arithmetic.
+
+### A lost rack: missed, and worse than last time
+
+A zone of 31 machines with the leader was cut off from the second run, for good. The cut took 5.6 s to reach all machines. Nothing failed. This is one cut, as was the last.
+
+| | Aim | 0df881fa | d898fdab |
+|---|---|---|---|
+| the points under way, s | | 11 to 24 | up to 17 |
+| the worst wait, s | 12 | 24 | **31** |
+| the next minute's rate, over the last one's | 80% | 78% | **57%** |
+
+A new leader led 6.2 s after the cut began, and moved the lost members' work 1.7 s later. So the repairs no longer have the long tail that [we mended](../decisions/lost-racks.md). **But each fit's next point took 14 to 31 s.** We see two parts of that, and have traced neither.
+
+- Nine submissions timed out after 5 s, and were sent again. The leader evicted the zone and changed the voters at about that time.
+- The points then ran for 10 to 21 s, on gangs of 38 to 49. Their newcomers probably fetched sites one chunk at a time. Several gangs grew to 49 although the cluster had shrunk, and shrank again later.
+
+The rule that evens out wide gangs is new, and may have added to those moves. It was not run without that rule.
+
+### Twelve whole fits: missed
+
+`bench/crowd.py` took 30 to 70 s, with a median of 37, against an aim of 20. That is one run, and includes each client's reading and upload of its file on one machine of four cores. All converged.
+First evaluations took 12 to 27 s. Five second ones ran on only 22 to 31 nodes, and one fit of `strong` needed five evaluations.
