@@ -163,7 +163,7 @@ A zone of 31 machines with the leader was cut off from the second run, for good.
 
 A new leader led 6.2 s after the cut began, and moved the lost members' work 1.7 s later. So the repairs no longer have the long tail that [we mended](../decisions/lost-racks.md). **But each fit's next point took 14 to 31 s.** We see two parts of that, and have traced neither.
 
-- Nine submissions timed out after 5 s, and were sent again. The leader evicted the zone and changed the voters at about that time.
+- Eight submissions timed out after 5 s, and were sent again. The leader evicted the zone and changed the voters at about that time.
 - The points then ran for 10 to 21 s, on gangs of 38 to 49. Their newcomers probably fetched sites one chunk at a time. Several gangs grew to 49 although the cluster had shrunk, and shrank again later.
 
 The rule that evens out wide gangs is new, and may have added to those moves. It was not run without that rule.
