@@ -29,10 +29,10 @@ We also took the processor for the only limit. The longest job is now the 30,000
 
 **Not shown.** A run on two cores.
 
-## What takes the time at d898fdab
+## What takes the time at ed0e8cf2
 
 The aim was three quarters of 2bd36ceb's time in a clean clone. **It is missed, and nothing was tried:** the last two clean runs took 1,264 and 1,300 s on 32 cores, and 2bd36ceb was not timed beside them.
-A clean run of 98e86fac used 32,400 core-seconds, so even a perfect queue would take 1,010 s. The table of demands divides its own, larger total so:
+A clean run of 088a714d used 32,400 core-seconds, so even a perfect queue would take 1,010 s. The table of demands divides its own, larger total so:
 
 | Jobs | Share |
 |---|---|

@@ -1,14 +1,14 @@
-# The main job of d898fdab against 2bd36ceb, on one machine
+# The main job of ed0e8cf2 against 2bd36ceb, on one machine
 
 > Twelve analysts with 800,000 sites each, on 28 local nodes, in three alternating runs; and four paths on single nodes.
 
-**d898fdab gives 1.4 times as many evaluations an hour:** 1,224 against 888, by the medians. The three pairs give 1.50, 1.22 and 1.33.
+**ed0e8cf2 gives 1.4 times as many evaluations an hour:** 1,224 against 888, by the medians. The three pairs give 1.50, 1.22 and 1.33.
 The aim of 2.1 times is for 499 machines, of which this says nothing. Paths on single nodes cost 1.20 to 1.45 times less, but **that of `strong` needed 1.38 times the memory.**
 
 ## How it was run
 
 One virtual machine ran nothing else: 32 AMD EPYC cores with AVX2 but no AVX-512, and 128 GiB, on a shared host. The host kept the cores waiting for at most 3 s in a turn.
-The two release builds took turns, 2bd36ceb first, with no untimed run. Both were driven by the scripts of d898fdab, whose program made the datasets. Each pair had a seed that had not been used before, and so its own data and points.
+The two release builds took turns, 2bd36ceb first, with no untimed run. Both were driven by the scripts of ed0e8cf2, whose program made the datasets. Each pair had a seed that had not been used before, and so its own data and points.
 
     cargo build --release
     bench/datasets.py --seed SEED --datasets data {cities,medium,strong,sphere,rings}:800000
@@ -22,16 +22,16 @@ Core-seconds and MB are those of the mean evaluation. [The baseline](baseline-of
 | Seed | Commit | Answers | An hour | Wait, s: mean | Median | Slowest | Core-seconds: tasks | Traffic | Rest | Gap | MB moved | Parcels | Peak MB of a node |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|---|
 | 8720521 | 2bd36ceb | 34 | 816 | 47.4 | 36.6 | 146 | 124.8 | 5.2 | 12.9 | 22.4 | 374 | | 3,261 |
-| | d898fdab | 51 | 1,224 | 34.6 | 24.1 | 124 | 82.9 | 2.3 | 5.6 | 24.0 | 254 | 914 | **3,913** |
+| | ed0e8cf2 | 51 | 1,224 | 34.6 | 24.1 | 124 | 82.9 | 2.3 | 5.6 | 24.0 | 254 | 914 | **3,913** |
 | 8720522 | 2bd36ceb | 37 | 888 | 44.4 | 33.1 | 107 | 106.6 | 3.9 | 7.9 | 24.1 | 365 | | 4,022 |
-| | d898fdab | 45 | 1,080 | 38.3 | 27.9 | 97 | 92.5 | 2.6 | 4.0 | 25.8 | 273 | 965 | 3,313 |
+| | ed0e8cf2 | 45 | 1,080 | 38.3 | 27.9 | 97 | 92.5 | 2.6 | 4.0 | 25.8 | 273 | 965 | 3,313 |
 | 8720523 | 2bd36ceb | 40 | 960 | 41.9 | 36.2 | 103 | 102.0 | 4.1 | 3.3 | 29.0 | 372 | | 3,467 |
-| | d898fdab | 53 | 1,272 | 33.6 | 24.1 | 89 | 81.3 | 2.4 | 2.7 | 23.1 | 242 | 886 | 3,460 |
+| | ed0e8cf2 | 53 | 1,272 | 33.6 | 24.1 | 89 | 81.3 | 2.4 | 2.7 | 23.1 | 242 | 886 | 3,460 |
 
 In every run the median gang had three nodes, and the cluster was 9% idle. So the gain here is that of the tasks: 1.50, 1.15 and 1.25.
 The peak memory is 1.20, 0.82 and 1.00 times that of 2bd36ceb, and the medians are level.
 
-| Case | An hour, by run: 2bd36ceb | d898fdab | Core-seconds in tasks: 2bd36ceb | d898fdab |
+| Case | An hour, by run: 2bd36ceb | ed0e8cf2 | Core-seconds in tasks: 2bd36ceb | ed0e8cf2 |
 |---|---|---|---|---|
 | cities (four analysts) | 240, 408, 360 | 456, 408, 504 | 103, 83, 80 | 78, 75, 66 |
 | medium | 168, 144, 144 | 288, 216, 216 | 123, 112, 109 | 74, 90, 85 |
@@ -41,7 +41,7 @@ The peak memory is 1.20, 0.82 and 1.00 times that of 2bd36ceb, and the medians a
 
 Neither program refused a point or took a second attempt. After each window the script cancelled 10 to 12 evaluations. Their waits count only until then, so the waits above are too short.
 
-Of the 112 answers of 2bd36ceb, 107 were at points that d898fdab answered too. The two were at most 7.1e-10 of the log-likelihood apart, and 0.09 of the sum of their bounds. The other 45 answers of d898fdab had no second opinion.
+Of the 112 answers of 2bd36ceb, 107 were at points that ed0e8cf2 answered too. The two were at most 7.1e-10 of the log-likelihood apart, and 0.09 of the sum of their bounds. The other 45 answers of ed0e8cf2 had no second opinion.
 
 ## Paths on single nodes
 
@@ -65,6 +65,6 @@ The larger peak of `strong` was not traced. [An earlier comparison](later-paths-
 
 - An analyst got one to seven answers in a window. That is the start of a fit, and no steady rate. One answer more is 24 an hour.
 - The nodes were processes of one machine, in gangs of three. The waits of wide gangs and of a real network play no part.
-- A path that was cut short has more than its share of anchors, of which d898fdab takes fewer. That may flatter the gains of the sphere and the roads.
+- A path that was cut short has more than its share of anchors, of which ed0e8cf2 takes fewer. That may flatter the gains of the sphere and the roads.
 - The sphere and the roads had the model of `medium`. Smooth fields with little noise were not timed.
 - An error that both programs share would not show.

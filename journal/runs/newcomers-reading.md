@@ -2,7 +2,7 @@
 
 > A model that had not seen Cholla followed the first pages, explained an evaluation and a node's death from the manual alone, and then checked that against the source.
 
-This was a model's reading, and not a person's. The pages were those of 5e1c6840, and the program was built from a30d9597. It ran on two cores of a busy machine.
+This was a model's reading, and not a person's. The pages were those of a0a7ff54, and the program was built from a30d9597. It ran on two cores of a busy machine.
 `pip install`, `scripts/demo` and `scripts/test` were not run.
 
 ## Following the text

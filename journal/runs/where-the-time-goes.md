@@ -1,6 +1,6 @@
 # Where the main job's time goes on 499 machines
 
-> A point waits 3.9 s at d898fdab, over six times the hardware's limit, where 2bd36ceb waits 7.7. Over half of that is tasks. A lost rack still costs up to 31 s.
+> A point waits 3.9 s at ed0e8cf2, over six times the hardware's limit, where 2bd36ceb waits 7.7. Over half of that is tasks. A lost rack still costs up to 31 s.
 
 **The question.** What does the program give at full size, and what do its machines do meanwhile? One machine has no tunnels, no stalls and no slow members, and 42 have no crowded leader.
 
@@ -117,9 +117,9 @@ The last nodes of the products have a quarter more time in them: [whichever mach
 **The questions.** What does the round's last program give at full size, against 2bd36ceb in three alternating runs on fresh data? What do a lost rack and twelve whole fits cost now?
 And, on the same machines: now that members no longer crowd the leader, how long do the points of a hundred million sites take, and does their fit end?
 
-Release builds of 2bd36ceb and d898fdab took turns on one new set of 499 machines with AVX-512, each time as a new cluster. Nothing had been tuned to the seed, 881207. The window is from 60 to 180 s. [The client's lines](results/last-run-on-499.txt).
+Release builds of 2bd36ceb and ed0e8cf2 took turns on one new set of 499 machines with AVX-512, each time as a new cluster. Nothing had been tuned to the seed, 881207. The window is from 60 to 180 s. [The client's lines](results/last-run-on-499.txt).
 
-| Runs 1, 2 and 3 | 2bd36ceb | d898fdab |
+| Runs 1, 2 and 3 | 2bd36ceb | ed0e8cf2 |
 |---|---|---|
 | **evaluations an hour** | **5,490, 5,550, 5,700** | **10,710, 11,370, 11,220** |
 | the mean wait, s | 7.9, 7.7, 7.6 | 4.05, 3.84, 3.86 |
@@ -130,7 +130,7 @@ Release builds of 2bd36ceb and d898fdab took turns on one new set of 499 machine
 | GB a point | 2.2 | 1.1, 1.0, 1.1 |
 | between two points, s | 0.13, 0.14, 0.19 | 0.09, 0.27, 0.10 |
 
-The last four rows of d898fdab's second run include the lost rack below. No evaluation failed or took a second attempt. Each run but the first was held against one of the other program, at about 250 points, and they agree to 0.2 of their bounds.
+The last four rows of ed0e8cf2's second run include the lost rack below. No evaluation failed or took a second attempt. Each run but the first was held against one of the other program, at about 250 points, and they agree to 0.2 of their bounds.
 
 **That is 1.95, 2.05 and 1.97 times. The aim of 25,000 an hour, which was 2.1 times, is missed.** 2bd36ceb has now given 11,800, 6,600 and 5,600 on three sets of machines, with other seeds and windows, so only the ratio carries over.
 It still flatters, since the quicker program is further along its paths. And a30d9597 did not run, so the step from 1.8 cannot be told from a change of machines and seed. The changes since then promised about 6% together.
@@ -155,7 +155,7 @@ These are 54 traces of the first run:
 
 A zone of 31 machines with the leader was cut off from the second run, for good. The cut took 5.6 s to reach all machines. Nothing failed. This is one cut, as was the last.
 
-| | Aim | 0df881fa | d898fdab |
+| | Aim | 0df881fa | ed0e8cf2 |
 |---|---|---|---|
 | the points under way, s | | 11 to 24 | up to 17 |
 | the worst wait, s | 12 | 24 | **31** |

@@ -1,4 +1,4 @@
-# The promises at d898fdab
+# The promises at ed0e8cf2
 
 > An independent check of the release build. No answer was wrong or lost. The checker on starved cores kept only 21 of 24 rules, and the audit broke one: damaged spare copies stay on a disk.
 
@@ -84,4 +84,4 @@ On quieter cores the longest gap was 29 s.
 
 No trace was searched, so it is not known whether a fault met a product that was on loan.
 
-The build 98e86fac had four short trials of the added loads, which all held, and ten minutes of the starved run, which was stopped before a verdict to free its cores.
+The build 088a714d had four short trials of the added loads, which all held, and ten minutes of the starved run, which was stopped before a verdict to free its cores.
