@@ -26,3 +26,8 @@ Seeds 4005342, 4011622, 4016801 and 4017563 moved a voter after the third node h
 
 It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
 Only the scene of random faults has this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.
+
+## Still open
+
+At ed0e8cf2, one of 20,000 fresh seeds from 6000000 on fails: `scripts/simulate 6018800`. Four nodes run, and one gets a new address while another is cut off. Two seconds later all four stop, and further restarts and a cut follow.
+Once all is healed, the nodes wait for the old address, and were still waiting after two minutes. The checks of lost data come after that wait, so they did not run. It was not traced, and is not mended.

@@ -220,3 +220,18 @@ An anisotropic model without a `centre` still reads all the rows before it answe
 So [freeing each round](digests-in-groups.md#rounds) works: the median node stayed level for the last 40 s, where on the quarter it grew until it was full. But that leaves under 400 MiB on a tenth of the nodes.
 The first attempt lost five members that were alive: three for slow links and two for silence. The second lost three. Their heirs are probably the few nodes that filled, but the logs do not name them.
 Six of those eight were lost in the first 45 s of an attempt, while the members were preparing. So the map may pass now, or may need more machines. **Admission accepts it, and that is not mended,** since no run says where the limit is.
+
+## A fourth try
+
+A release build of ed0e8cf2 took the same sites on 499 machines, once, straight after [the main job's runs](../runs/where-the-time-goes.md#the-final-program) on the same cluster. [The client's lines](../runs/results/a-hundred-million-at-last.txt).
+
+| Target | Result | Off by |
+|---|---|---|
+| the exact answer within 120 s of the upload | **Missed: 141 s,** after an upload of 68. One member was lost | 4e-12 |
+| a later point within 30 s | **Missed: 112 and 47 s** | 9e-12, 5e-12 |
+| a whole fit | **Missed.** It now opens, and found its start in under a minute. But its first evaluation, with the gradient, had not ended 505 s after the opening, and we stopped | |
+| a map; a lost zone | not run again | |
+
+So the guess of 30 s was wrong: a later point's tasks alone took 16 to 18 s of the mean machine, and the gang was idle for 54 and 76% of the time. In the slow one, the gang waited for one member's basis for at least 12 s, and then for another's near pairs for at least 24.
+The fit's evaluation showed no progress throughout. After about 440 s it was preparing its data again, so it had probably begun anew. One node that we looked at had 3.5 of its 3.9 GiB in use, and another did not answer a query within 15 s.
+We suspect a lack of memory for the gradient, but no trace was kept and no cause is known.
