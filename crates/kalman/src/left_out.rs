@@ -13,6 +13,8 @@ use crate::solved::Solved;
 
 /// A site alone determines a coefficient, if the others have less than this share of the information on it.
 const ALONE: f64 = 1e-9;
+/// A site is left to a hold-out, if what the others say of it or of a coefficient may be off by this share.
+const MOST_ERROR: f64 = 0.01;
 /// The filter takes on so many more of a site's rows at a time.
 const GROWTH: usize = 32;
 
@@ -74,8 +76,8 @@ impl LeftOut<'_> {
         let solutions = self.solved.along(self.checked.basis.iter().chain([&self.checked.residual]));
         let blocks = SiteBlocks::new(filter);
         for places in filter.matrix.panel.by_site() {
-            let whitener =
-                blocks.of(&places).transposed().inverse_factor().map_err(|_| Failure::Unpredictable)?;
+            let block = blocks.of(&places);
+            let whitener = block.transposed().inverse_factor().map_err(|_| Failure::Unpredictable)?;
             let own = solutions.select(places.iter().copied());
             // The errors of kriging the mean's terms, and the residual, from the other sites.
             let errors = whitener.transposed_times(&whitener.times(&own));
@@ -85,8 +87,20 @@ impl LeftOut<'_> {
                 self.blame_the_mean()?;
                 continue;
             };
-            let moved = left.forward((0..terms).map(|term| taken[term][terms]).collect());
+            // The errors of the site's block grow by its condition, and again as its part is taken from the whole.
             let columns = whitener.transposed();
+            let condition: f64 =
+                (0..places.len()).map(|nth| block[nth][nth] * dot(&columns[nth], &columns[nth])).sum();
+            let unit_vector =
+                |term: usize| left.forward((0..terms).map(|it| f64::from(it == term)).collect());
+            let growth: f64 = (0..terms).map(unit_vector).map(|it| tile::dot(&it, &it)).sum();
+            if (self.checked.factors_inverse_error() + f64::EPSILON * condition) * growth.max(1.0)
+                > MOST_ERROR
+            {
+                all.cancelled.push(filter.matrix.panel.rows[places[0]]);
+                continue;
+            }
+            let moved = left.forward((0..terms).map(|term| taken[term][terms]).collect());
             for (nth, &place) in places.iter().enumerate() {
                 let (row, doubt) =
                     (filter.matrix.panel.rows[place] as usize, left.forward(errors[nth][..terms].to_vec()));

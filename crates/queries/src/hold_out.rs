@@ -15,6 +15,8 @@ const GROSS: f64 = 1e4;
 pub(crate) const MOST_KEPT: usize = 40_000;
 /// The hold-outs of one request go through about so many rows in all. But there may be at least and at most so many of them.
 const MOST_WORK: (usize, [usize; 2]) = (2_000_000, [4, 200]);
+/// The same if some sites have [cancelled](Prediction::cancelled), and so have no prediction without one.
+const MOST_FOR_CANCELLED: (usize, [usize; 2]) = (20_000_000, [16, 2_000]);
 /// A hold-out is refused if the other rows do not determine the mean. After so many, the rest are taken to be alike.
 const MOST_REFUSALS: usize = 8;
 
@@ -59,7 +61,7 @@ impl LeftOut<'_> {
             }
             Self::Sites { rows, may_leak } => {
                 let doubt = |row: usize| match all.variance[row] {
-                    f64::INFINITY => f64::INFINITY,
+                    f64::INFINITY => f64::MAX,
                     variance if may_leak => (value(row) - all.mean[row]).abs() / variance.sqrt(),
                     _ => 0.0,
                 };
@@ -70,6 +72,9 @@ impl LeftOut<'_> {
                     *worst = worst.max(doubt(row));
                     rows.push(row as u32);
                 }
+                all.cancelled
+                    .iter()
+                    .for_each(|&row| sites[numbers.of_row[row as usize] as usize].0 = f64::INFINITY);
                 let doubtful = sites.into_iter().filter(|it| it.0 > GROSS);
                 doubtful.sorted_by(|a, b| b.0.total_cmp(&a.0)).map(|it| it.1).collect()
             }
@@ -116,7 +121,7 @@ impl Replacements {
         let mut doubtful = left_out.doubtful(all, value);
         if may_plan
             && !self.are_planned
-            && let Some(plan) = Self::plan(&doubtful, all.mean.len())
+            && let Some(plan) = Self::plan(&doubtful, all)
         {
             return Some(plan);
         }
@@ -141,14 +146,20 @@ impl Replacements {
                 "a value is so far from the other sites' that rounding may have moved the predictions; drop it and validate again".into()
             }),
         };
-        all.warnings.extend(warning);
+        let withheld = all.cancelled.iter().filter(|&&row| all.variance[row as usize].is_infinite()).count();
+        all.warnings.extend(warning.into_iter().chain((withheld > 0).then(|| {
+            format!(
+                "{withheld} sites have no prediction and are not scored: each says too much of the mean or the effects to be \
+                 taken out of the whole, and could not be predicted afresh; hold out the sites in folds"
+            )
+        })));
         None
     }
 
-    fn plan(doubtful: &[Vec<u32>], rows: usize) -> Option<Self> {
-        let (work, [fewest, most]) = MOST_WORK;
+    fn plan(doubtful: &[Vec<u32>], all: &Prediction) -> Option<Self> {
+        let (work, [fewest, most]) = if all.cancelled.is_empty() { MOST_WORK } else { MOST_FOR_CANCELLED };
         let (mut wanted, mut room) = (Vec::new(), MOST_KEPT);
-        for dropped in doubtful.iter().take((work / rows).clamp(fewest, most)) {
+        for dropped in doubtful.iter().take((work / all.mean.len()).clamp(fewest, most)) {
             let Some(left) = room.checked_sub(dropped.len()) else { continue };
             room = left;
             let part = |targets: &[u32]| HoldOut { dropped: dropped.clone(), targets: targets.to_vec() };

@@ -50,6 +50,8 @@ pub struct Prediction {
     pub sites_repeat: bool,
     /// If whole sites were left out, the two bounds are zero and mean nothing.
     pub is_unbounded: bool,
+    /// A row of each whole site that is given no prediction, since too much cancelled as it was left out.
+    pub cancelled: Vec<u32>,
 }
 
 impl Prediction {

@@ -307,6 +307,8 @@ impl Batch<'_> {
         if draws.count > 0 {
             ties = tie(self.mapping, self.groups.memory, part, &mut regression)?;
             kriged = regression.predict(self.simulated, draws.count);
+        } else if self.mapping.whole_sites.is_some() {
+            kriged = regression.predict(self.groups.residuals, self.mapping.width());
         }
         for (nth, (target, gaps)) in part.range().zip(gaps.chunks(self.mapping.width())).enumerate() {
             geometry::checkpoint();
@@ -321,7 +323,8 @@ impl Batch<'_> {
                 absolute: regression.absolute[nth],
             };
             if let Some(sites) = &self.mapping.whole_sites {
-                sites.write((self.mapping, self.judge), (target, &site), self.groups.x, rows);
+                let found = (target, &site, &kriged[nth * self.mapping.width()..]);
+                sites.write((self.mapping, self.judge), found, [self.groups.x, self.groups.residuals], rows);
                 continue;
             }
             if let Some(merged) = self.mapping.left_out_stations() {

@@ -16,9 +16,11 @@
 //!
 //! Within a batch, `group` refines a `cover` of the `stations` by boxes. That gives `predictors`, with `quadrature` for
 //! their covariances, and a `regression` on them, whose `uses` say what to refine next. For `draws`,
-//! the `ties` between close targets then join the groups. Leaving out `whole_sites` ends with a `refit` of the mean for each.
+//! the `ties` between close targets then join the groups. Leaving out `whole_sites` ends with a `refit` of the mean for each,
+//! which is held against its `cancellation`.
 
 mod batch;
+mod cancellation;
 mod collected;
 mod cover;
 mod digest;

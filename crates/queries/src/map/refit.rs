@@ -1,14 +1,17 @@
 //! The mean's coefficients and any effects, fitted again without one site, and the predictions of that site's rows (Lemma 32).
 //!
 //! Without a site, the Gram matrix of the data's vectors loses `x e'` for each of its stations. There `x` is the station's
-//! entries of the solutions, and `e` the errors of its [kriging](Kriged) from the other sites.
+//! entries of the solutions, and `e` the errors of its [kriging](Kriged) from the other sites. If little is left,
+//! the [cancellation](super::cancellation) magnifies the errors of that kriging, and the site is left to a hold-out.
 
 use check::Checked;
 use covariance::SmallFactor;
 use itertools::{Itertools, izip};
-use tile::{Dense, Original, Strided, add_matrix_product, dot};
+use tile::rows::{Rows, add};
+use tile::{Strided, add_matrix_product, dot};
 
-use super::whole_sites::{Kriged, WholeSites};
+use super::cancellation::{Errors, Lengths, Lost};
+use super::whole_sites::{Kriged, PROBES, WholeSites};
 use super::{Mapping, lone};
 use crate::Prediction;
 use crate::loose::TOLERANCE;
@@ -20,6 +23,8 @@ const UNDETERMINED: f64 = 1e-9;
 struct Refit<'a> {
     mapping: &'a Mapping,
     checked: &'a Checked,
+    /// Of the vectors that are fitted, over all sites.
+    gram: Rows,
     /// A [`Kriged`] row for each station.
     kriged: &'a [f64],
     /// Of each of the data's rows.
@@ -37,7 +42,7 @@ pub(super) fn prediction(
     kriged: &[f64],
     checked: &Checked,
 ) -> Option<Prediction> {
-    let (setup, rows) = (&mapping.setup, mapping.values.len());
+    let (setup, rows, count) = (&mapping.setup, mapping.values.len(), mapping.fitted_vectors());
     let (indicators, terms) =
         setup.design.vectors()[1..mapping.fitted_vectors()].split_at(setup.effects.levels);
     let refit = Refit {
@@ -47,6 +52,7 @@ pub(super) fn prediction(
             .map(|indicator| indicator.iter().sum())
             .collect(),
         squares: terms.iter().cartesian_product(terms).map(|(a, b)| dot(a, &**b)).collect(),
+        gram: Rows::from_fn(count, count, |a, b| checked.gram[a * setup.data_vectors() + b]),
         mapping,
         checked,
         kriged,
@@ -57,7 +63,13 @@ pub(super) fn prediction(
         is_unbounded: true,
         ..Prediction::default()
     };
-    sites.each().for_each(|stations| refit.predict(stations, &mut all));
+    for stations in sites.each() {
+        geometry::checkpoint();
+        let rows = refit.rows(stations);
+        if refit.is_determined_without(&rows) && refit.predict(stations, &rows, &mut all).is_none() {
+            all.cancelled.push(rows[0].0);
+        }
+    }
     let is_loose = |&(row, station): &(u32, u32)| {
         let unit = setup.unit() * setup.design.scale_of(row as usize);
         refit.kriged(station).excess * unit.powi(2) > TOLERANCE * all.variance[row as usize]
@@ -98,96 +110,119 @@ impl Refit<'_> {
         if vector == 0 { entry / self.mapping.setup.unit() } else { entry }
     }
 
-    /// Fills in the rows of one site, unless the other sites do not determine the mean.
-    fn predict(&self, stations: &[u32], all: &mut Prediction) {
-        geometry::checkpoint();
-        let (setup, rows) = (&self.mapping.setup, self.rows(stations));
-        let (count, own_levels) = (self.mapping.fitted_vectors(), self.own_levels(&rows));
-        if !self.is_determined_without(&rows) {
-            return;
-        }
-        let mut gaps = Vec::with_capacity(rows.len() * count);
-        for &(row, station) in &rows {
-            let mut kriged = self.kriged(station).vectors.to_vec();
-            clear(&own_levels, &mut kriged);
-            gaps.extend(kriged.iter().enumerate().map(|(vector, kriged)| self.entry(vector, row) - kriged));
-        }
-        let Some(errors) = self.errors(&self.gram_without(stations, &own_levels), &gaps) else { return };
-        for (&(row, station), [error, doubt]) in izip!(&rows, errors) {
-            let variance = self.kriged(station).variance
-                + self.noises[row as usize]
-                + setup.joined_effect().unwrap_or(0.0)
-                + doubt;
-            let unit = setup.unit() * setup.design.scale_of(row as usize);
-            all.mean[row as usize] -= error * unit;
-            all.variance[row as usize] = variance * unit.powi(2);
-        }
-    }
-
-    /// Each row's error and the variance that the fit adds to it, from the `gaps` between its vectors and their kriging.
-    fn errors(&self, gram: &[f64], gaps: &[f64]) -> Option<Vec<[f64; 2]>> {
-        let (count, effects) = (self.mapping.fitted_vectors(), self.mapping.setup.effects);
-        let (terms, rows) = (count - 1, gaps.len() / count);
-        if terms == 0 {
-            return Some(gaps.iter().map(|&gap| [gap, 0.0]).collect());
-        }
-        let noises = effects.prior_noises().collect_vec();
-        let ridge = |r: usize, c: usize| noises.get(r).filter(|_| r == c).map_or(0.0, |noise| noise.recip());
-        let mut factor = Dense::from_fn(terms, terms, |r, c| gram[(r + 1) * count + c + 1] + ridge(r, c));
-        factor.cholesky().ok()?;
-        // The last row becomes the whitened coefficients.
-        let mut white =
-            Dense::from_fn(
-                rows + 1,
-                terms,
-                |r, c| if r < rows { gaps[r * count + c + 1] } else { gram[c + 1] },
-            );
-        white.solve_transposed(Original::from(factor).whole());
-        let product = |a: usize, b: usize| (0..terms).map(|c| white.get(a, c) * white.get(b, c)).sum::<f64>();
-        Some((0..rows).map(|r| [gaps[r * count] - product(r, rows), product(r, r)]).collect())
-    }
-
-    /// The Gram matrix of the data's vectors on the other sites, under the inverse of their own covariance matrix.
-    fn gram_without(&self, stations: &[u32], own_levels: &[OwnLevel]) -> Vec<f64> {
+    /// Fills in the rows of one site. Nothing if they cannot be trusted, since too much has cancelled.
+    fn predict(&self, stations: &[u32], rows: &[(u32, u32)], all: &mut Prediction) -> Option<()> {
         let (setup, count) = (&self.mapping.setup, self.mapping.fitted_vectors());
-        let (mut weighted, mut lost) = (Vec::new(), Vec::new());
+        let (own_levels, mut gaps) = (self.own_levels(rows)?, Rows::zeros(rows.len(), count));
+        for (nth, &(row, station)) in rows.iter().enumerate() {
+            gaps[nth].copy_from_slice(self.kriged(station).vectors);
+            clear(&own_levels, &mut gaps[nth]);
+            gaps[nth].iter_mut().enumerate().for_each(|(vector, it)| *it = self.entry(vector, row) - *it);
+        }
+        let lost = self.lost(stations, &own_levels);
+        let Fitted { residual, pulls } = self.fitted(&lost, &gaps, &own_levels)?;
+        let of_residual = Lengths::of(&residual, &lost, &self.gram).pop()?;
+        let mut found = Vec::with_capacity(rows.len());
+        for (nth, &(row, station), of_pull) in izip!(0.., rows, Lengths::of(&pulls, &lost, &self.gram)) {
+            let (kriged, doubt) = (self.kriged(station), dot(&pulls[nth], &gaps[nth]));
+            let known = kriged.variance + self.noises[row as usize] + setup.joined_effect().unwrap_or(0.0);
+            let (variance, lengths) = (known + doubt, [&of_pull, &of_residual]);
+            let errors = Errors::new(self.checked, (&kriged, stations.len()), [known, doubt], lengths);
+            errors.are_small_beside(variance).then_some(())?;
+            found.push((row as usize, dot(&residual[0], &gaps[nth]), variance));
+        }
+        for (row, error, variance) in found {
+            let unit = setup.unit() * setup.design.scale_of(row);
+            (all.mean[row], all.variance[row]) = (all.mean[row] - error * unit, variance * unit.powi(2));
+        }
+        Some(())
+    }
+
+    /// The fit to the other sites. `gaps` are the errors of kriging the data's vectors at the site's rows.
+    fn fitted(&self, lost: &Lost, gaps: &Rows, own_levels: &[OwnLevel]) -> Option<Fitted> {
+        let count = self.mapping.fitted_vectors();
+        let mut gram = cleared(own_levels, self.gram.clone());
+        add(gram.entries_mut(), -1.0, lost.gram.entries());
+        izip!(1.., self.mapping.setup.effects.prior_noises())
+            .for_each(|(at, noise)| gram[at][at] += noise.recip());
+        // The values are no term, so their row and column are left out of the inverse.
+        let with_values = Rows::from_fn(1, count, |_, c| gram[0][c]);
+        (0..count).for_each(|at| (gram[0][at], gram[at][0]) = (f64::from(at == 0), f64::from(at == 0)));
+        let mut whitener = gram.inverse_factor().ok()?;
+        whitener[0][0] = 0.0;
+        let transposed = whitener.transposed();
+        let solved = |rows: &Rows| rows.times(&transposed).times(&whitener);
+        let mut residual = solved(&with_values).negated();
+        residual[0][0] = 1.0;
+        Some(Fitted { residual, pulls: solved(gaps) })
+    }
+
+    /// What the Gram matrix loses with some `stations`.
+    fn lost(&self, stations: &[u32], own_levels: &[OwnLevel]) -> Lost {
+        let (setup, count) = (&self.mapping.setup, self.mapping.fitted_vectors());
+        let (mut weighted, mut errors, mut probes) = (Vec::new(), Vec::new(), Vec::new());
         for &station in stations {
-            let Kriged { vectors, solutions, .. } = self.kriged(station);
+            let kriged @ Kriged { vectors, solutions, residuals, .. } = self.kriged(station);
             weighted.extend(solutions);
-            lost.extend(
-                vectors.iter().enumerate().map(|(nth, kriged)| kriged - setup.value_in_row(nth, station)),
+            errors.extend(
+                (0..count).map(|nth| setup.value_in_row(nth, station) - vectors[nth] - residuals[nth]),
             );
-            // Merged rows also lose their deviations from the station's mean.
-            let Some(merged) = &setup.merged else { continue };
+            probes.extend(kriged.probes);
+        }
+        // Merged rows also lose their deviations from the station's mean, which are exact.
+        for (merged, &station) in setup.merged.iter().cartesian_product(stations) {
             for (&row, member) in
                 izip!(merged.stations.rows(station as usize), merged.members(&setup.design, station as usize))
             {
                 weighted.extend(member.weighted);
-                lost.extend(
-                    (0..count).map(|vector| setup.value_in_row(vector, station) - self.entry(vector, row)),
+                errors.extend(
+                    (0..count).map(|vector| self.entry(vector, row) - setup.value_in_row(vector, station)),
                 );
+                probes.extend([0.0; PROBES]);
             }
         }
-        let rows = self.checked.gram.chunks(setup.data_vectors()).take(count);
-        let mut gram = rows.flat_map(|row| &row[..count]).copied().collect_vec();
-        add_matrix_product(&mut gram, Strided::by_rows(&weighted, count).transposed(), &lost, count);
-        let pairs = || (0..count).cartesian_product(0..count);
-        for _ in 0..2 {
-            gram.chunks_mut(count).for_each(|row| clear(own_levels, row));
-            gram = pairs().map(|(a, b)| gram[b * count + a]).collect();
+        [&mut weighted, &mut errors]
+            .into_iter()
+            .flat_map(|it| it.chunks_mut(count))
+            .for_each(|it| clear(own_levels, it));
+        let times = |right: &[f64], width: usize| {
+            let mut product = Rows::zeros(count, width);
+            add_matrix_product(
+                product.entries_mut(),
+                Strided::by_rows(&weighted, count).transposed(),
+                right,
+                width,
+            );
+            product
+        };
+        let gram = times(&errors, count);
+        Lost {
+            gram: Rows::from_fn(count, count, |a, b| gram[a][b].midpoint(gram[b][a])),
+            probes: times(&probes, PROBES),
         }
-        pairs().map(|(a, b)| gram[a * count + b].midpoint(gram[b * count + a])).collect()
     }
 
     /// The levels that have no other rows than these.
-    fn own_levels(&self, rows: &[(u32, u32)]) -> Vec<OwnLevel> {
-        let of_level = |(&size, vector): (&f64, usize)| {
-            let own = rows.iter().map(|it| it.0).filter(|&row| self.entry(vector, row) > 0.0).collect_vec();
-            let mean = |other| own.iter().map(|&row| self.entry(other, row)).sum::<f64>() / size;
-            (own.len() as f64 == size)
-                .then(|| OwnLevel { vector, means: (0..self.mapping.fitted_vectors()).map(mean).collect() })
+    fn own_levels(&self, rows: &[(u32, u32)]) -> Option<Vec<OwnLevel>> {
+        let is_own = |&(&size, vector): &(&f64, usize)| {
+            rows.iter().filter(|it| self.entry(vector, it.0) > 0.0).count() as f64 == size
         };
-        self.level_sizes.iter().zip(1..).filter_map(of_level).collect()
+        let own = self.level_sizes.iter().zip(1..).filter(is_own).map(|it| it.1).collect_vec();
+        if own.is_empty() {
+            return Some(Vec::new());
+        }
+        let among = Rows::from_fn(own.len(), own.len(), |a, b| self.gram[own[a]][own[b]]);
+        let whitener = among.inverse_factor().ok()?;
+        let mut shares = whitener.transposed_times(&whitener.times(&self.gram.select(own.iter().copied())));
+        for (a, b) in (0..own.len()).cartesian_product(0..own.len()) {
+            shares[a][own[b]] = f64::from(a == b);
+        }
+        Some(
+            own.iter()
+                .enumerate()
+                .map(|(nth, &vector)| OwnLevel { vector, shares: shares[nth].to_vec() })
+                .collect(),
+        )
     }
 
     /// The Gram matrix without a site is not exact enough to show that it is singular, but the plain one is.
@@ -202,19 +237,35 @@ impl Refit<'_> {
     }
 }
 
+/// The mean and the effects from the other sites, as weights of the data's vectors.
+struct Fitted {
+    /// The values less their fit.
+    residual: Rows,
+    /// For each of the site's rows, its gaps times the covariance matrix of the coefficients.
+    pulls: Rows,
+}
+
 /// A level of the effects that only the site which is left out has.
 struct OwnLevel {
     /// The place of its indicator among the data's vectors.
     vector: usize,
-    /// The mean of each of those vectors over its rows.
-    means: Vec<f64>,
+    /// The coefficient of that indicator in each of those vectors, by generalized least squares.
+    shares: Vec<f64>,
 }
 
-/// Takes `numbers`, one for each of the data's vectors, that are linear in a vector's entries at the other sites. So an own level's
-/// number is only an error, which any vector that is constant on the level shares. A weak ridge would magnify that, so it is taken out.
+/// Takes `numbers`, one for each of the data's vectors, that are linear in a vector. An own level's indicator is zero at the other
+/// sites, so any multiple of it may be taken off. Each vector loses the multiple that leaves it least to cancel.
 fn clear(own_levels: &[OwnLevel], numbers: &mut [f64]) {
-    for OwnLevel { vector, means } in own_levels {
-        let error = numbers[*vector];
-        izip!(&mut *numbers, means).for_each(|(number, mean)| *number -= error * mean);
+    for OwnLevel { vector, shares } in own_levels {
+        let own = numbers[*vector];
+        add(numbers, -own, shares);
     }
+}
+
+/// The same on both sides of a symmetric matrix.
+fn cleared(own_levels: &[OwnLevel], gram: Rows) -> Rows {
+    (0..2).fold(gram, |mut gram, _| {
+        (0..gram.count()).for_each(|row| clear(own_levels, &mut gram[row]));
+        gram.transposed()
+    })
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use check::{Judge, Regressed};
 use geometry::{Bounds, Dataset, Half, halving_order};
-use itertools::{Itertools, izip};
+use itertools::{Itertools, chain, izip};
 use serde::Serialize;
 use tile::{Original, PANEL, Strided, add_matrix_product};
 
@@ -21,6 +21,8 @@ use super::{Boxes, Mapping};
 const RUN: usize = 256;
 /// A run is passed over if no target has this correlation with it. So a long series takes time in proportion to its length.
 const UNCORRELATED: f64 = 1e-7;
+/// So many of the probes go on to measure the errors of the refit.
+pub(super) const PROBES: usize = 12;
 
 /// Which of a problem's stations are at each site.
 #[derive(Serialize)]
@@ -42,21 +44,29 @@ pub(super) struct Kriged<'a> {
     pub variance: f64,
     /// About the most by which that is too large.
     pub excess: f64,
+    /// A bound on its rounding.
+    pub rounding: f64,
+    /// What some probes show of the errors of its weights. Their mean square estimates the excess.
+    pub probes: &'a [f64],
     /// The simple kriging of each of the data's vectors.
     pub vectors: &'a [f64],
-    /// The station's entry of `inv(Sigma) v`, for each of those.
+    /// The station's entry of the solution `x`, for each of those.
     pub solutions: &'a [f64],
+    /// The error of kriging `Sigma x - v` for each. It corrects the solutions for the factor's error.
+    pub residuals: &'a [f64],
 }
 
 impl<'a> Kriged<'a> {
     /// How many numbers its row has, for so many of the data's `vectors`.
     pub fn numbers(vectors: usize) -> usize {
-        2 + 2 * vectors
+        3 + PROBES + 3 * vectors
     }
 
     pub fn read(row: &'a [f64]) -> Self {
-        let (vectors, solutions) = row[2..].split_at(row.len() / 2 - 1);
-        Self { variance: row[0], excess: row[1], vectors, solutions }
+        let (probes, rest) = row[3..].split_at(PROBES);
+        let (vectors, rest) = rest.split_at(rest.len() / 3);
+        let (solutions, residuals) = rest.split_at(vectors.len());
+        Self { variance: row[0], excess: row[1], rounding: row[2], probes, vectors, solutions, residuals }
     }
 }
 
@@ -164,30 +174,34 @@ impl WholeSites {
         }
     }
 
-    /// Appends the [`Kriged`] row of a target.
+    /// Appends the [`Kriged`] row of a target. Its regression has `kriged` the `residuals`, which are `Sigma X - [v 0]`.
     pub fn write(
         &self,
         (mapping, judge): (&Mapping, &Judge),
-        (target, found): (usize, &Regressed),
-        x: &[f64],
+        (target, found, kriged): (usize, &Regressed, &[f64]),
+        [x, residuals]: [&[f64]; 2],
         rows: &mut Vec<f64>,
     ) {
         let (Mapping { setup, data, .. }, count) = (mapping, mapping.fitted_vectors());
-        let (gaps, excess) =
-            (&found.gaps[..count], judge.reducible_excess(found.gaps) / judge.margin + found.rounding);
+        let (gaps, probes) = (&found.gaps[..count], &found.gaps[setup.data_vectors()..][..PROBES]);
+        let excess = judge.reducible_excess(found.gaps) / judge.margin + found.rounding;
         if self.are_series {
-            rows.extend([(mapping.sill() - found.explained).max(0.0), excess]);
-            rows.extend(gaps.iter().chain(&x[self.places[target] as usize * mapping.width()..][..count]));
+            let own = self.places[target] as usize * mapping.width();
+            rows.extend([(mapping.sill() - found.explained).max(0.0), excess, found.rounding]);
+            rows.extend(chain!(probes, gaps, &x[own..][..count]));
+            rows.extend(izip!(&residuals[own..][..count], kriged).map(|(own, kriged)| own - kriged));
         } else {
-            // Here the regression has found the station's diagonal entry of the inverse, and its entries of the solutions.
+            // Here the regression has found the station's diagonal entry of the inverse, and has corrected its entries of the solutions.
             let whole = found.explained.recip();
-            rows.extend([whole - setup.covariance.noise(&data.sites, target).hi, excess * whole * whole]);
+            rows.push(whole - setup.covariance.noise(&data.sites, target).hi);
+            rows.extend([excess, found.rounding].map(|it| it * whole * whole));
+            rows.extend(probes.iter().map(|gap| whole * gap));
             rows.extend(
                 gaps.iter()
                     .enumerate()
                     .map(|(nth, gap)| setup.value_in_row(nth, data.rows[target]) - whole * gap),
             );
-            rows.extend(gaps);
+            rows.extend(gaps.iter().copied().chain(std::iter::repeat_n(0.0, count)));
         }
     }
 }
