@@ -48,7 +48,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     sites <- `rownames<-`(sites[stacked$rows, , drop = FALSE], rownames(stacked$data))
   }
   marked <- read_marks(marks, located$data)
-  replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
+  replicates <- rising_labels(marked[["replicate"]])
   dated <- has_dates(marked)
   zone <- zone_of(marked[["time"]])
   groups <- unique(stats::na.omit(as_labels(marked[["effects"]])))

@@ -177,3 +177,14 @@ match_labels <- function(labels, levels, may_be_new = FALSE) {
   places <- as.integer(unlist(answer$places)) + 1L
   replace(places, places == 0, NA)[match(labels, different)]
 }
+
+# The different labels of a column, in rising order. A screening takes replicates in that order.
+rising_labels <- function(column) {
+  labels <- unique(stats::na.omit(as_labels(if (is.ordered(column)) sort(column) else column)))
+  if (!is.character(labels)) return(sort(labels))
+  if (is.ordered(column) || length(labels) < 2) return(labels)
+  described <- function(cells) list(spellings = I(as_utf8(cells)), are_numbers = FALSE)
+  answer <- ask_reader(list(frame = list(rows = 0), match = list(labels = described(labels[1]), levels = described(labels))))
+  # A cluster of an earlier release gives none.
+  if (is.null(answer[["order"]])) labels else labels[unlist(answer$order) + 1]
+}

@@ -59,6 +59,8 @@ struct Answer<'a> {
     places: Option<Vec<i64>>,
     /// The first label that [nearly has](Levels::near_misses) a place.
     near_miss: Option<String>,
+    /// That of the levels.
+    order: Option<Vec<usize>>,
     rows: Option<usize>,
     passed_over: Option<String>,
     columns: Vec<Described<'a>>,
@@ -175,6 +177,7 @@ pub fn answer(
         places: places
             .map(|places| places.into_iter().map(|place| place.map_or(-1, |it| it as i64)).collect()),
         near_miss,
+        order: matching.as_ref().map(|it| it.levels.order()),
         rows: reading.as_ref().map(|reading| reading.rows),
         passed_over: table.passed_over(),
         columns,

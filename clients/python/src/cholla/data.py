@@ -208,7 +208,7 @@ def prepare(
     else:
         complete = complete_rows([frame, sites], fate)
         frame, sites, rows = frame[complete], sites[complete], np.flatnonzero(complete)
-    data = Data(frame, sites, found, terms, marks, spread)
+    data = Data(frame, sites, found, terms, marks.in_order(frame, source.reader), spread)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]
     if isinstance(terms, Formula):

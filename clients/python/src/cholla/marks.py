@@ -1,12 +1,14 @@
 """What a row may have besides its site, its value and its covariates."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 
 import pandas as pd
 from pandas.api.types import is_datetime64_any_dtype as _has_dates
 
 from .cells import Use, numbered
 from .errors import InvalidInput
+from .reader import Reader
 from .table import numeric
 
 # The covariances whose rows have times.
@@ -27,6 +29,7 @@ class Marks:
     Attributes:
         in_utc: Whether the data's moments are in UTC even without a time zone, as those of a file are.
         pollutant: As `nugget_by`, but its labels are in the order of their first rows, and new sites have one too.
+        replicate_order: The order in which the replicates are numbered, if not that of their first rows.
     """
 
     time: str | None = None
@@ -36,6 +39,15 @@ class Marks:
     effects: str | None = None
     nugget_by: str | None = None
     pollutant: str | None = None
+    replicate_order: Sequence[int] = ()
+
+    def in_order(self, data: pd.DataFrame, reader: Reader) -> "Marks":
+        """The same with the `data`'s replicates in rising order, in which a screening takes them."""
+        if self.replicate is None:
+            return self
+        labels = data[self.replicate].drop_duplicates()
+        has_order = labels.dtype.kind in "biufM" or getattr(labels.dtype, "ordered", False)
+        return replace(self, replicate_order=tuple(labels.array.argsort().tolist() if has_order else reader.order(labels.tolist())))
 
     def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
         """By role."""
@@ -74,7 +86,8 @@ class Marks:
         for role, name in self.columns(of_new_sites=of_new_sites).items():
             column = rows[name]
             if role == "replicate":
-                column = pd.Series(pd.Index(data[name].unique()).get_indexer(pd.Index(column)), rows.index)
+                labels = pd.Index(data[name].unique())[list(self.replicate_order) or slice(None)]
+                column = pd.Series(labels.get_indexer(pd.Index(column)), rows.index)
             elif role == "effects":
                 column = numbered(column, data[name])
             elif role in ("nugget_by", "pollutant"):

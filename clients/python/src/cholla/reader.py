@@ -81,6 +81,11 @@ class Reader:
             raise InvalidInput(f"{label!r} is spelt nearly as a level of the data is; {advice}")
         return list(answer["places"])
 
+    def order(self, levels: Sequence[Any]) -> list[int]:
+        """The places of some levels in rising order. A cluster of an earlier release leaves them as they are."""
+        answer = self.ask({"frame": {}, "match": {"labels": _levels([]), "levels": _levels(levels)}})
+        return list(answer.get("order", range(len(levels))))
+
 
 def options_of(missing: Codes, reading: Mapping[str, str] | None) -> dict[str, Any]:
     """A reader's options, from a model's arguments."""

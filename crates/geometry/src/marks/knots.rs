@@ -26,7 +26,7 @@ const MOST_CELLS: f64 = (1_u64 << 50) as f64;
 const MOST_RINGS: f64 = (1_u64 << 40) as f64;
 
 /// One random effect of a varying coefficient. Those of one coefficient sort together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Knot {
     /// The place of its column among the [slopes](super::Marks::slopes).
     pub slope: u8,
@@ -129,6 +129,13 @@ impl MarkedSites {
         let loaded =
             Loaded { place: self.sites.on_the_map(row), is_geographic, replicate: self.replicate(row) };
         loaded.loadings(self.schema.marks.knots, self.slopes.iter().map(|column| column[row]))
+    }
+
+    /// The loadings that a row would have on the knots of one `slope`, if its column were 1 and there were no replicates.
+    pub fn knot_weights(&self, row: usize, slope: usize) -> Vec<(Knot, f64)> {
+        let is_geographic = self.sites.degrees().is_some();
+        let loaded = Loaded { place: self.sites.on_the_map(row), is_geographic, replicate: 0 };
+        loaded.loadings(self.schema.marks.knots, (0..=slope).map(|nth| f64::from(nth == slope)))
     }
 
     /// See [`knots_among`].

@@ -83,6 +83,15 @@ impl MarkedSites {
         self.replicates.as_ref().map_or(0, |all| all[row])
     }
 
+    /// The place of each replicate in the rising order of their labels.
+    pub fn replicate_ranks(&self) -> Vec<u32> {
+        let labels = self.schema.labels.in_order();
+        let (mut order, mut ranks) = (Vec::from_iter(0..labels.len()), vec![0; labels.len()]);
+        order.sort_by(|&a, &b| super::compare_kinds(labels[a], labels[b]));
+        order.into_iter().zip(0..).for_each(|(replicate, rank)| ranks[replicate] = rank);
+        ranks
+    }
+
     /// New sites may lack the labels that the data has. Each site is then a level of its own.
     pub(super) fn group(&self, row: usize) -> Group {
         self.groups.as_ref().map_or_else(|| Group::Site(self.site(row)), |all| Group::Label(all[row]))

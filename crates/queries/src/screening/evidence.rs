@@ -6,9 +6,10 @@ use std::ops::Range;
 use covariance::Model;
 use itertools::{Itertools, izip};
 
+use super::modes::{self, Modes};
 use super::series::Series;
 use super::shifts::{self, Shifted};
-use super::stretches::{self, LONGEST, Mode};
+use super::stretches::{self, LONGEST};
 use super::subsets::UNDETERMINED;
 use super::{Screening, Suspect, TRIALS, misfits};
 use crate::Prediction;
@@ -54,7 +55,7 @@ impl Judgement {
 pub struct Evidence<'a> {
     pub series: &'a Series<'a>,
     /// For each sensor.
-    modes: Vec<Vec<Mode>>,
+    modes: Vec<Modes>,
     /// At each place, the entry of `x` and its variance.
     entries: Vec<[f64; 2]>,
     /// The [`misfits`] of stretches, from a length of 1 on: the least and the most that each could be.
@@ -80,12 +81,13 @@ impl<'a> Evidence<'a> {
         left_out: &Prediction,
         so_far: &Screening,
     ) -> Self {
-        let modes = stretches::modes(series, model);
+        let entries = entries(series, (values, model), left_out);
+        let modes = modes::modes(series, model, |place| entries[place][1]);
         let evidence = Self {
             series,
-            ends: (0..modes.len()).flat_map(|it| stretches::of_ends(series, (it, &modes[it]))).collect(),
+            ends: modes.iter().flat_map(stretches::of_ends).collect(),
             modes,
-            entries: entries(series, (values, model), left_out),
+            entries,
             exact: so_far.joint.variances().collect(),
             misfits: Vec::new(),
             wholes: Vec::new(),
@@ -105,7 +107,10 @@ impl<'a> Evidence<'a> {
                     of_known.insert(places.clone(), variance);
                 }
                 for (&[sum, variance], squares, length) in izip!(all, &mut squares, 1_usize..).skip(1) {
-                    if variance > 0.0 && (start - own.start).is_multiple_of(length.div_ceil(2)) {
+                    if variance > 0.0
+                        && (start - own.start).is_multiple_of(length.div_ceil(2))
+                        && evidence.is_stretch(sensor, &(start..start + length))
+                    {
                         // A sum that a shift has made small was among the largest.
                         let is_mended = 2 * shifted[start + length / 2].longest > length;
                         squares.push(if is_mended { f64::INFINITY } else { sum * sum / variance });
@@ -138,11 +143,16 @@ impl<'a> Evidence<'a> {
             visit(start, &all[..variances.len()]);
         };
         stretches::each_start(
-            self.series,
-            (sensor, &self.modes[sensor]),
+            self.series.sensors[sensor].clone(),
+            &self.modes[sensor],
             |place| self.entries[place][1],
             with_sums,
         );
+    }
+
+    /// Whether these places of a sensor may be a fault: a single row, or all rows of some times.
+    fn is_stretch(&self, sensor: usize, places: &Range<usize>) -> bool {
+        places.len() == 1 || [places.start, places.end].into_iter().all(|it| self.series.is_edge(sensor, it))
     }
 
     /// The variance for a whole sensor, or for over [`LONGEST`] of its rows. Nothing for any other stretch.
@@ -239,7 +249,9 @@ impl<'a> Evidence<'a> {
             };
             self.each_start(sensor, |start, all| {
                 let stretches = (1..=self.misfits.len()).map(|length| start..start + length);
-                suspects.extend(strongest(stretches.zip(all.iter().copied()).map(suspect)));
+                let stretches =
+                    stretches.zip(all.iter().copied()).filter(|it| self.is_stretch(sensor, &it.0));
+                suspects.extend(strongest(stretches.map(suspect)));
             });
             if self.wholes[sensor].is_some() {
                 let (whole, mut before) = (self.sum(own), 0.0);
@@ -248,14 +260,16 @@ impl<'a> Evidence<'a> {
                     before += self.entries[place][0];
                     sides
                 };
-                let jump = |place: usize| (self.entries[place][0] - self.entries[place - 1][0]).abs();
-                let jumps = own.clone().skip(1).k_largest_by(JUMPS, |&a, &b| jump(a).total_cmp(&jump(b)));
+                let edges = (own.start..=own.end).filter(|&place| self.series.is_edge(sensor, place));
+                let mean = |places: Range<usize>| self.sum(&places) / places.len() as f64;
+                let jumps = edges.tuple_windows().map(|(a, b, c)| (b, (mean(b..c) - mean(a..b)).abs()));
+                let jumps = jumps.k_largest_by(JUMPS, |a, b| a.1.total_cmp(&b.1)).map(|it| it.0);
                 let between = jumps.sorted().array_combinations().map(|[a, b]| (a..b, self.sum(&(a..b))));
                 let with_variance =
                     |(places, sum)| self.of_long(sensor, &places).map(|it| (places, [sum, it]));
-                suspects.extend(strongest(
-                    own.clone().flat_map(cut_at).chain(between).filter_map(with_variance).map(suspect),
-                ));
+                let long =
+                    own.clone().flat_map(cut_at).filter(|it| self.is_stretch(sensor, &it.0)).chain(between);
+                suspects.extend(strongest(long.filter_map(with_variance).map(suspect)));
             }
         }
         suspects

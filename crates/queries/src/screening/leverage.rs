@@ -39,7 +39,7 @@ impl<'a> Leverage<'a> {
             let (basis, count) = (design.basis_vectors(), design.terms());
             let product = |r: usize, c: usize| {
                 geometry::checkpoint();
-                (0..series.rows.len()).map(|row| basis[r][row] * basis[c][row]).sum()
+                series.rows.iter().map(|&row| basis[r][row] * basis[c][row]).sum()
             };
             Some((design, SmallFactor::new(count, count, product)?))
         };

@@ -22,17 +22,17 @@ pub const LEAST_OF_WHOLES: f64 = 1.0 / 16.0;
 /// That of a mended stretch is infinite. Each length gets the least and the most that its misfit could be, given chance.
 pub fn of_lengths(series: &Series, squares: Vec<Vec<f64>>) -> Vec<[f64; 2]> {
     let mut misfits = vec![[1.0; 2]];
-    for (mut squares, length) in squares.into_iter().zip(1..).skip(1) {
+    let longest = squares.iter().rposition(|it| !it.is_empty()).unwrap_or(0);
+    for (mut squares, length) in squares.into_iter().zip(1..).skip(1).take(longest) {
         let room = series.sensors.iter().map(|own| own.len() / length).sum::<usize>();
         let mended = squares.extract_if(.., |square| square.is_infinite()).count();
         squares.extend(std::iter::repeat_n(f64::INFINITY, mended.min(squares.len() / 2)));
-        let Some(median) = median(squares) else { break };
-        misfits.push(match length {
-            _ if room >= FEWEST_STRETCHES => {
+        misfits.push(match median(squares) {
+            Some(median) if room >= FEWEST_STRETCHES => {
                 let (shown, by_chance) = (median / MEDIAN_SIZE.powi(2), BY_CHANCE / (room as f64).sqrt());
                 [shown - by_chance, shown + by_chance].map(|it| it.max(1.0))
             }
-            2 => break,
+            _ if length == 2 && room < FEWEST_STRETCHES => break,
             // An offset that the model lacks adds this much, and nothing adds more.
             _ => misfits[length - 2].map(|it| 1.0 + (it - 1.0) * length as f64 / (length - 1) as f64),
         });

@@ -8,11 +8,13 @@
 //! variance, which the next round thus measures. Every round judges the known faults again, and withdraws those that fail.
 //! In the end, whole sensors get an exact [joint test](joint).
 
+mod effects;
 mod evidence;
 mod joint;
 mod last_round;
 mod leverage;
 mod misfits;
+mod modes;
 mod series;
 mod shifts;
 mod stretches;
@@ -285,8 +287,8 @@ impl Screening {
 
     /// For each row, the length of the longest fault that it is in, or 0 if it is sound.
     fn flagged(&self, series: &Series) -> Vec<f64> {
-        let mut lengths = vec![0.0; series.rows.len()];
-        let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), lengths.len()));
+        let mut lengths = vec![0.0; series.marked.sites().len()];
+        let shifted = izip!(&series.rows, Shifted::by(self.faults.iter(), series.rows.len()));
         for (place, (&row, it)) in shifted.enumerate() {
             if it.is_faulty() || self.still_far_off.binary_search(&place).is_ok() {
                 lengths[row] = it.longest.max(1) as f64;

@@ -107,7 +107,7 @@ impl Column {
         has_constant: &mut bool,
         terms: &super::Terms,
     ) -> Result<(), Error> {
-        let Some(levels) = cells.levels_in_use() else {
+        let Some(mut levels) = cells.levels_in_use() else {
             match self.wanted.uses[0] {
                 Use::Time if let Holds::Moments { clock, .. } = &cells.holds => {
                     (self.kind, self.wanted.dated) = (Kind::Days(clock.clone()), Some(true));
@@ -125,6 +125,8 @@ impl Column {
             }
             return Ok(());
         } else if self.wanted.uses == [Use::Replicate] {
+            // A screening takes replicates in the order of their numbers.
+            levels.spellings = levels.order().into_iter().map(|nth| levels.spellings[nth].clone()).collect();
             self.kind = Kind::Replicate { values: levels.values().filter(|_| !self.is_open), levels };
             return Ok(());
         }
