@@ -1,5 +1,5 @@
 //! The attempts at a [hold-out](HoldOut). Each is an ordinary prediction at listed sites, with its own forecast and retries.
-//! However it ends, the attempt that wanted it goes on.
+//! If it is refused, the attempt that wanted it goes on. But a screening's flags must not depend on the memory at hand.
 
 use std::sync::Arc;
 
@@ -29,9 +29,13 @@ impl Attempt {
 
     /// Itself, or the first attempt at a hold-out that it wants before, on a dataset of so many `rows`.
     pub(crate) fn or_its_hold_out(self, rows: usize) -> Self {
+        self.or_hold_out_in_double_up_to(MOST_IN_DOUBLE, rows)
+    }
+
+    fn or_hold_out_in_double_up_to(self, most: usize, rows: usize) -> Self {
         let Some(HoldOut { targets, .. }) = self.wanted_hold_out() else { return self };
         let sites = self.size.stations.unwrap_or(rows);
-        let is_small = sites <= MOST_IN_DOUBLE && !self.request.model.is_of_panels();
+        let is_small = sites <= most && !self.request.model.is_of_panels();
         let listed = [("row".into(), targets.iter().copied().map(f64::from).collect())];
         let request = Request {
             precision: if is_small { Mode::Double } else { self.request.precision },
@@ -95,6 +99,16 @@ impl Attempt {
             None => next.progress.replacements.take_in(Some(found)),
         }
         Ok(next.or_its_hold_out(all.len()))
+    }
+
+    /// What follows if it is at a hold-out that the cluster has no room for: the same in the precision that was asked for, which
+    /// may take less. After that rows go without a prediction, and say so; but nothing follows in a screening.
+    pub(super) fn with_leaner_hold_out(&self) -> Option<Self> {
+        let (served, rows) = self.progress.serves.as_deref()?;
+        if self.request.precision != served.request.precision {
+            return Some(served.clone().or_hold_out_in_double_up_to(0, *rows));
+        }
+        self.without_hold_out().filter(|_| served.request.screen.is_none())
     }
 
     /// What follows if it is at a hold-out, and that is refused.

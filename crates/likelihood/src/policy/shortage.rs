@@ -110,8 +110,8 @@ impl Verdict {
             Self::Again(next) => (next, false),
             Self::Short(ran, shortage) => match remedy(&ran, &shortage, admitted, cluster) {
                 Ok(next) => (next, shortage.by_every_entry),
-                // A screening or a hold-out goes on without the round that failed.
-                Err(why) => match ran.keeping_all_rows().or_else(|| ran.without_hold_out()) {
+                // A further round may have a substitute.
+                Err(why) => match ran.keeping_all_rows().or_else(|| ran.with_leaner_hold_out()) {
                     Some(next) => (next, false),
                     None => return Self::Refused(why),
                 },
@@ -224,11 +224,15 @@ impl Attempt {
         Verdict::Short(self, Shortage { lack: Lack::Outgrown, by_every_entry: false, is_from_tuning: false })
     }
 
-    /// What can run in its place, if it is only an improvement: the attempt with fewer digits that has passed its check, or
-    /// the one that wanted its hold-out.
+    /// What can run in its place, if it is only an improvement: the attempt with fewer digits that has passed its check, a
+    /// leaner hold-out, or the attempt that wanted that.
     pub(super) fn substitute(&self) -> Option<Self> {
         let Digits::More { method, budget, nth, memory_factor } = self.accuracy.digits else {
-            return std::iter::successors(self.without_hold_out(), Self::without_hold_out).last();
+            let leaner = self.with_leaner_hold_out()?;
+            return match leaner.request.precision == self.request.precision {
+                true => std::iter::successors(Some(leaner), Self::without_hold_out).last(),
+                false => Some(leaner),
+            };
         };
         let mut earlier = self.clone().by(method, budget);
         (earlier.accuracy.nth, earlier.accuracy.digits, earlier.memory.factor) =
