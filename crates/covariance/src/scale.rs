@@ -42,7 +42,7 @@ pub enum ScaleError {
     Unnamed(String),
     #[error(
         "the scale could be beyond exp({MOST_EXPONENT}) or below its reciprocal at some rows; check the `scale_` parameters \
-         against the units of their columns"
+         against the units of their columns, and centre a column before you square it"
     )]
     Extreme,
 }

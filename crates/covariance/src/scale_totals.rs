@@ -7,6 +7,9 @@ use tile::Twofold;
 
 use crate::{Local, MOST_EXPONENT, Model, Scale, ScaleError};
 
+/// The sizes of the terms of a scale's exponent may add up to this (Lemma 70).
+const MOST_CANCELLED: f64 = 1e9;
+
 /// All that a scale takes from a pass over the rows, whatever its parameters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScaleTotals {
@@ -70,11 +73,19 @@ impl ScaleTotals {
             .collect()
     }
 
-    /// Refuses a scale that may be out of range at some row.
-    pub fn check(&self, scale: &Scale) -> Result<(), ScaleError> {
+    /// Refuses a scale that may be out of range at some row. Terms that cancel pass only if all the `rows` are at hand to show it.
+    pub fn check(&self, scale: &Scale, rows: Option<&Sites>) -> Result<(), ScaleError> {
         let most: f64 =
             izip!(self.reaches(scale), scale.slopes).map(|(reach, slope)| reach * slope.abs()).sum();
-        if most <= MOST_EXPONENT { Ok(()) } else { Err(ScaleError::Extreme) }
+        let are_in_range = |rows: &Sites| {
+            let exponent = |row: usize| scale.exponent(rows.scale_terms().iter().map(|term| term[row])).hi;
+            most <= MOST_CANCELLED && (0..rows.len()).all(|row| exponent(row).abs() <= MOST_EXPONENT)
+        };
+        if most <= MOST_EXPONENT || rows.is_some_and(are_in_range) {
+            Ok(())
+        } else {
+            Err(ScaleError::Extreme)
+        }
     }
 
     /// The derivative of the log-determinant of the squared scales by one term's parameter, and a bound on its error.

@@ -243,7 +243,7 @@ impl Search {
             |term| Local::new(term, dataset, (&mean, options.noise.as_ref()), model.shift().is_some());
         let localized = model.local_term().map(localize).transpose().map_err(invalid)?;
         let marked = marked(localized.as_ref().map_or(dataset, |it| &it.1), options)?;
-        let (options, bounds_of_scale) = components::scale::decided(options, dataset, marked.sites())?;
+        let (options, of_scale) = components::scale::decided(options, dataset, marked.sites())?;
         let options = &options;
         let unbounded = scales::unbounded(&marked, dataset.values(), options);
         let (options, lacks_effects) =
@@ -269,7 +269,7 @@ impl Search {
             scales = scales.with_finest_variance(&marked, &design, levels > 0);
         }
         let scales =
-            Scales { levels_a_row: levels as f64 / dataset.len() as f64, bounds_of_scale, shifts, ..scales };
+            Scales { levels_a_row: levels as f64 / dataset.len() as f64, of_scale, shifts, ..scales };
         let space = Space::new(&scales, options)?;
         ending::check(options, &scales, &space)?;
         let start = space.nearest(&space.guess);

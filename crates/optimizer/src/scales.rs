@@ -50,8 +50,8 @@ pub struct Scales {
     pub levels_a_row: f64,
     /// One for each coefficient that varies over the map.
     pub slopes: Vec<Slope>,
-    /// For each term of a varying standard deviation, the least and the greatest value of its parameter.
-    pub bounds_of_scale: Vec<[f64; 2]>,
+    /// The terms of any scale.
+    pub of_scale: crate::components::scale::Terms,
     /// Only for a model of logarithms.
     pub shifts: Option<Shifts>,
     pub if_independent: IfIndependent,
@@ -107,7 +107,7 @@ impl Scales {
             is_unbounded,
             levels_a_row: 0.0,
             slopes: Vec::new(),
-            bounds_of_scale: Vec::new(),
+            of_scale: Default::default(),
             shifts: None,
             if_independent: IfIndependent::of(design, dataset.sites().noise().map(|it| &**it)),
         }

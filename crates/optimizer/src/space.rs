@@ -8,6 +8,8 @@
 //! An anisotropic model has a geometric mean of its ranges in place of each range. Its ratio and angle are the polar
 //! coordinates of a point whose Cartesian ones are searched, as an angle means nothing where the ratio is 1.
 //!
+//! The coordinates of a scale are the coefficients of its [orthogonal](Orthogonal) terms.
+//!
 //! `libm` gives the same bits on every machine, which the platform's functions do not.
 
 use std::sync::Arc;
@@ -18,6 +20,7 @@ use geometry::Anisotropy;
 use itertools::{Itertools, izip};
 use libm::{exp, log, pow};
 
+use super::components::scale::Orthogonal;
 use super::components::{self, Freedom, LONGEST_RANGE};
 use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
@@ -63,6 +66,7 @@ pub struct Space {
     pub guess: Model,
     pub scale: Scale,
     axes: Vec<Axis>,
+    orthogonal: Orthogonal,
     spacing: f64,
     /// Only for a model of logarithms.
     shifts: Option<Shifts>,
@@ -157,7 +161,11 @@ impl Space {
             options.model()?.with("variance", scales.mean_square).with("range", scales.diameter / 15.0);
         let guess = components::of(&plain).try_fold(plain, |guess, it| it.start(guess, scales, fixed))?;
         let guess = guess.with_some(start.iter().chain(fixed.iter())).map_err(invalid)?;
+        let orthogonal = scales.of_scale.orthogonal(&guess, fixed);
+        let has_start = start.iter().any(|(name, _)| name.starts_with("scale_"));
+        let guess = if has_start { guess } else { orthogonal.parameters(&guess) };
         guess.validate().map_err(invalid)?;
+        let at_start = orthogonal.coordinates(&guess);
 
         let scale = Scale::new(options, scales.sites);
         let is_conical =
@@ -166,6 +174,7 @@ impl Space {
             guess,
             scale,
             axes: Vec::new(),
+            orthogonal,
             spacing: scales.spacing.median,
             shifts: scales.shifts.clone(),
             pivot: 1.0,
@@ -179,7 +188,7 @@ impl Space {
         if fixed.get("nugget").or(start.get("nugget")).is_none() {
             space.guess = guess.with("nugget", nugget);
         }
-        let all = izip!(guess.parameters(), guess.names(), guess.values()).enumerate();
+        let all = izip!(guess.parameters(), guess.names(), at_start.values()).enumerate();
         let is_idle = |its: &Parameter| matches!(its.role, Role::Angle(_)) && fixed.get("ratio") == Some(1.0);
         for (parameter, (its, _, &value)) in
             all.filter(|(_, (its, name, _))| fixed.get(name).is_none() && !is_idle(its))
@@ -201,9 +210,9 @@ impl Space {
                 Role::Shift => (its.role, space.shifts().bounds(value)),
                 role => {
                     let stated = || components::of(&guess).find_map(|it| it.search(its, value, scales));
-                    as_shape(
-                        role.search().or_else(stated).expect("a component has bounds for its parameters"),
-                    )
+                    let search =
+                        space.orthogonal.search(its, value).or_else(|| role.search()).or_else(stated);
+                    as_shape(search.expect("a component has bounds for its parameters"))
                 }
             };
             space.axes.push(Axis { parameter, role, lower, upper });
@@ -276,7 +285,7 @@ impl Space {
                 }
             };
         }
-        let model = self.guess.with_values(&values);
+        let model = self.orthogonal.parameters(&self.guess.with_values(&values));
         self.with_variances_times(&model, self.unit_of_variances(&model))
     }
 
@@ -330,7 +339,8 @@ impl Space {
 
     /// The coordinates of a model, brought within the bounds.
     pub fn coordinates(&self, model: &Model) -> Vec<f64> {
-        let model = &self.with_variances_times(model, self.unit_of_variances(model).recip());
+        let model = self.with_variances_times(model, self.unit_of_variances(model).recip());
+        let model = &self.orthogonal.coordinates(&model);
         let coordinate = |(nth, axis): (usize, &Axis)| {
             let value = model.values()[axis.parameter];
             let x = match axis.role {
@@ -356,11 +366,17 @@ impl Space {
         self.model(&self.coordinates(other))
     }
 
-    /// `other`, but for the values that are fixed here.
+    /// `other`, but for the values that are fixed here. The free terms of a scale make up for those as far as they can.
     pub fn holding(&self, other: &Model) -> Model {
-        let mut values = self.guess.values().to_vec();
-        self.axes.iter().for_each(|axis| values[axis.parameter] = other.values()[axis.parameter]);
-        self.guess.with_values(&values)
+        let with_free = |other: &Model| {
+            let mut values = self.guess.values().to_vec();
+            self.axes.iter().for_each(|axis| values[axis.parameter] = other.values()[axis.parameter]);
+            self.guess.with_values(&values)
+        };
+        match with_free(other) {
+            held if held.scale() == other.scale() => held,
+            _ => self.orthogonal.parameters(&with_free(&self.orthogonal.coordinates(other))),
+        }
     }
 
     /// The same covariance with a free angle from 0 to 180. Beside a fixed ratio it is searched beyond those, without a jump.

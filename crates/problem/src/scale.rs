@@ -62,7 +62,7 @@ impl Problem {
         }
         let totals = self.scale_totals();
         let model = totals.centre(model);
-        totals.check(&model.scale())?;
+        totals.check(&model.scale(), self.stored().is_none().then(|| self.dataset().sites()))?;
         Ok(model)
     }
 

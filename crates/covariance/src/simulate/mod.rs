@@ -109,7 +109,7 @@ pub fn draws_like(
     let mut draws = draws_at(&marked.place(&model.metric())?, model, count, seed)?;
     add_effects(&mut draws, marked, &model, seed);
     let (scale, sites) = (model.scale(), marked.sites());
-    ScaleTotals::of(sites, 0..sites.len()).check(&scale).map_err(ModelError::from)?;
+    ScaleTotals::of(sites, 0..sites.len()).check(&scale, Some(sites)).map_err(ModelError::from)?;
     for draw in &mut draws {
         draw.iter_mut().enumerate().for_each(|(row, it)| *it *= scale.at(sites.scale_terms(), row, 1.0));
     }

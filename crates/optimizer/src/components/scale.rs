@@ -1,27 +1,46 @@
-//! Where a search looks for the parameters of a [scale](covariance::Scale). They start at zero.
+//! Where a search looks for the parameters of a [scale](covariance::Scale). They start where the scale varies least.
 
-use api::{Error, Optimize, invalid};
+use api::{Error, Optimize, Parameters, invalid};
 use covariance::{Local, MOST_EXPONENT, Model, Parameter, Role, ScaleTotals, Search, SmallFactor, Transform};
 use geometry::{Dataset, Sites};
 use itertools::{Itertools, izip};
 
 use super::Component;
-use crate::scales::Scales;
 
-/// One standard deviation of a term may change the logarithm of the scale by at most this.
+/// One standard deviation of an [orthogonal](Orthogonal) term may change the logarithm of the scale by at most this.
 const MOST_CHANGE: f64 = 4.0;
 /// A term is collinear with the earlier ones if they leave less than this share of its spread.
 const COLLINEAR: f64 = 1e-6;
+/// A term adds nothing to the earlier ones, if they leave less than this share of its variance.
+const SPANNED: f64 = 1e-14;
 
-/// The options with the centre of any scale, and the bounds of each of its parameters. The `sites` have its terms.
-pub fn decided(
-    options: &Optimize,
-    dataset: &Dataset,
-    sites: &Sites,
-) -> Result<(Optimize, Vec<[f64; 2]>), Error> {
+/// What a search knows of the terms of a scale.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// Over the rows. A local term counts as uncorrelated with the others, since its own parameter has a bound of zero.
+    covariances: Vec<Vec<f64>>,
+    /// Beyond this size, a term's [coordinate](Orthogonal) could put the scale out of range.
+    safe: Vec<f64>,
+    local: Option<usize>,
+}
+
+/// The terms, each less its regression on those before it, with the free ones first. A search moves in the coefficients of
+/// these, so it goes the same way wherever a column's zero is: with `lat` and its square as with `lat - 51` and its square.
+#[derive(Clone, Debug, Default)]
+pub struct Orthogonal {
+    /// The place in the model of the scale's first parameter.
+    first: usize,
+    /// Each free term in turn, with the coefficient that it has in the regression of every later term.
+    shares: Vec<(usize, Vec<f64>)>,
+    /// Of each term's coordinate.
+    bounds: Vec<[f64; 2]>,
+}
+
+/// The options with the centre of any scale, and its terms. The `sites` have those.
+pub fn decided(options: &Optimize, dataset: &Dataset, sites: &Sites) -> Result<(Optimize, Terms), Error> {
     let model = options.model()?;
     if !model.has_scale() {
-        return Ok((options.clone(), Vec::new()));
+        return Ok((options.clone(), Terms::default()));
     } else if model.local_term().is_some() && !(options.test.is_empty() && options.intervals.is_empty()) {
         return Err(invalid(
             "a `local` term is worked out from the values, so its likelihood gives no tests or intervals; compare models by \
@@ -34,8 +53,8 @@ pub fn decided(
         let mean = term.iter().map(|it| it - term[0]).sum::<f64>() / rows;
         term.iter().map(|it| it - term[0] - mean).collect_vec()
     };
-    let terms = sites.scale_terms().iter().map(centred).collect_vec();
-    let spreads = terms.iter().map(|term| (tile::dot(term, term) / rows).sqrt()).collect_vec();
+    let columns = sites.scale_terms().iter().map(centred).collect_vec();
+    let covariance = |a: usize, b: usize| tile::dot(&columns[a], &columns[b]) / rows;
     let mut free = Vec::new();
     // A sample may lack the few rows that set a term apart.
     for (term, name) in model.names().filter(|name| name.starts_with("scale_")).enumerate() {
@@ -44,24 +63,103 @@ pub fn decided(
         }
         free.push(term);
         let correlation =
-            |a: usize, b: usize| tile::dot(&terms[a], &terms[b]) / rows / spreads[a] / spreads[b];
+            |a: usize, b: usize| covariance(a, b) / covariance(a, a).sqrt() / covariance(b, b).sqrt();
         let (count, last) = (free.len(), free.len() - 1);
         let factor = SmallFactor::new(count, count, |a, b| correlation(free[a], free[b]));
-        if spreads[term] == 0.0 || !factor.is_some_and(|it| it.row(last)[last] > COLLINEAR) {
+        if covariance(term, term) == 0.0 || !factor.is_some_and(|it| it.row(last)[last] > COLLINEAR) {
             let term = &options.scale[term];
             return Err(invalid(format!(
                 "the scale's term `{term}` is constant, or collinear with those before it; drop it"
             )));
         }
     }
-    let most = |(spread, reach): (f64, f64)| {
-        (MOST_CHANGE / spread).min(0.99 * MOST_EXPONENT / terms.len() as f64 / reach).min(1e100)
+    let (all, local) = (0..columns.len(), options.scale.iter().position(|it| Local::is_named(it)));
+    let apart = |a: usize, b: usize| {
+        if a != b && local.is_some_and(|it| it == a || it == b) { 0.0 } else { covariance(a, b) }
     };
-    // A local term that spans the map differs between rows only by each one's own error, which it leaves out. A negative
-    // parameter would read that error back.
-    let bounds = |(most, term): (f64, &String)| [if Local::is_named(term) { 0.0 } else { -most }, most];
-    let all = izip!(spreads, totals.reaches(&model.scale())).map(most).zip(&options.scale).map(bounds);
-    Ok((Optimize { scale_centre: model.scale_centre().to_vec(), ..options.clone() }, all.collect()))
+    let covariances = all.clone().map(|a| all.clone().map(|b| apart(a, b)).collect()).collect();
+    let mut terms = Terms { covariances, safe: vec![f64::INFINITY; all.len()], local };
+    let reaches =
+        terms.orthogonal(&model, &options.fixed).reaches(sites, &model, totals.reaches(&model.scale()));
+    terms.safe =
+        reaches.iter().map(|reach| (0.99 * MOST_EXPONENT / all.len() as f64 / reach).min(1e100)).collect();
+    Ok((Optimize { scale_centre: model.scale_centre().to_vec(), ..options.clone() }, terms))
+}
+
+impl Terms {
+    /// For a search among the parameters of this `model` that are not `fixed`.
+    pub fn orthogonal(&self, model: &Model, fixed: &Parameters) -> Orthogonal {
+        let Some(first) = model.parameters().position(|it| matches!(it.role, Role::Scale(_))) else {
+            return Orthogonal::default();
+        };
+        let (mut left, count) = (self.covariances.clone(), self.safe.len());
+        let mut found = Orthogonal { first, shares: Vec::new(), bounds: vec![[0.0; 2]; count] };
+        for term in model.names().skip(first).take(count).positions(|name| fixed.get(name).is_none()) {
+            let own = left[term].clone();
+            let variance = if own[term] > SPANNED * self.covariances[term][term] { own[term] } else { 0.0 };
+            let mut shares =
+                own.iter().map(|it| if variance > 0.0 { it / variance } else { 0.0 }).collect_vec();
+            izip!(&mut left, &shares).for_each(|(row, share)| tile::rows::add(row, -share, &own));
+            found.shares.iter().map(|it| it.0).chain([term]).for_each(|done| shares[done] = 0.0);
+            found.shares.push((term, shares));
+            let most = (MOST_CHANGE / variance.sqrt()).min(self.safe[term]);
+            // A local term that spans the map differs between rows only by each one's own error, which it leaves out. A negative
+            // parameter would read that error back.
+            found.bounds[term] = [if self.local == Some(term) { 0.0 } else { -most }, most];
+        }
+        found
+    }
+}
+
+impl Orthogonal {
+    /// How far each of them is from zero at most: over the `sites`, and as much further as the terms reach `in_file`.
+    fn reaches(&self, sites: &Sites, model: &Model, in_file: Vec<f64>) -> Vec<f64> {
+        let (scale, count) = (model.scale(), in_file.len());
+        let (mut plain, mut reaches) = (vec![0.0_f64; count], vec![0.0_f64; count]);
+        let widen = |most: &mut [f64], row: &[f64]| {
+            izip!(most, row).for_each(|(most, it)| *most = most.max(it.abs()))
+        };
+        for site in 0..sites.len() {
+            let mut row = (0..count).map(|term| scale.centred(term, sites, site)).collect_vec();
+            widen(&mut plain, &row);
+            self.take_off_earlier(&mut row);
+            widen(&mut reaches, &row);
+        }
+        let beyond = izip!(in_file, plain).map(|(all, some)| (all - some).max(0.0));
+        izip!(reaches, beyond).map(|(reach, beyond)| reach + beyond).collect()
+    }
+
+    /// Turns a `row` of the terms into one of these.
+    fn take_off_earlier(&self, row: &mut [f64]) {
+        for (term, shares) in &self.shares {
+            tile::rows::add(row, -row[*term], shares);
+        }
+    }
+
+    /// The same model, with each free parameter of its scale replaced by its coordinate.
+    pub fn coordinates(&self, model: &Model) -> Model {
+        let mut values = model.values().to_vec();
+        for (term, shares) in &self.shares {
+            values[self.first + term] += tile::dot(shares, &model.values()[self.first..][..shares.len()]);
+        }
+        model.with_values(&values)
+    }
+
+    /// The inverse of that.
+    pub fn parameters(&self, model: &Model) -> Model {
+        let mut values = model.values().to_vec();
+        for (term, shares) in self.shares.iter().rev() {
+            values[self.first + term] -= tile::dot(shares, &values[self.first..][..shares.len()]);
+        }
+        model.with_values(&values)
+    }
+
+    /// Where the coordinate of a parameter is sought, if that is of the scale.
+    pub fn search(&self, parameter: &Parameter, start: f64) -> Option<Search> {
+        let Role::Scale(term) = parameter.role else { return None };
+        let [least, most] = self.bounds[term];
+        Some(Search { start, least, most, transform: Transform::Identity })
+    }
 }
 
 pub struct Scale;
@@ -69,12 +167,6 @@ pub struct Scale;
 impl Component for Scale {
     fn is_in(&self, model: &Model) -> bool {
         model.has_scale()
-    }
-
-    fn search(&self, parameter: &Parameter, start: f64, scales: &Scales) -> Option<Search> {
-        let Role::Scale(term) = parameter.role else { return None };
-        let [least, most] = scales.bounds_of_scale[term];
-        Some(Search { start, least, most, transform: Transform::Identity })
     }
 
     fn meaning_of_bound(&self, parameter: &Parameter, _: bool) -> Option<&'static str> {
