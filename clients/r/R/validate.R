@@ -49,7 +49,7 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   fold <- deal_folds(model$sites, folds, by_value(groups, model), blocks)
   by <- by_value(by, model)
   if (!is.null(by) && length(by) != nrow(model$sites)) invalid("`by` must have a label for each of the ", nrow(model$sites), " rows that were fitted")
-  places <- model$sites[if (is.null(fold)) TRUE else attr(fold, "first_alike"), 1:2, drop = FALSE]
+  places <- cbind(attr(fold, "group"), model$sites[, 1:2, drop = FALSE])
   fold <- c(fold)
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   screening <- if (!isFALSE(screen)) list(screen = if (isTRUE(screen)) 4 else screen)
@@ -67,7 +67,7 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
 }
 
 # From the mean and the variance that were `found` for each measurement, on the scale where the model is Gaussian.
-# With `places`, it warns if coverage depends on those.
+# With `places`, it warns if coverage depends on those. They are two coordinates, after the number of any group that was held out.
 as_validation <- function(fit, found, fold, level, cluster, by = NULL, places = NULL) {
   model <- fit$spatial
   # A row that alone determines a coefficient cannot be predicted.
@@ -87,7 +87,7 @@ as_validation <- function(fit, found, fold, level, cluster, by = NULL, places = 
   if (!is.null(scored[["set_aside"]])) rows$set_aside <- known_noise(fit) >= scored$set_aside$least_noise
   if (!is.null(by)) by <- addNA(factor(with_all_digits(of_integer64(by, TRUE))), ifany = TRUE)
   sound <- cbind(numbers, if (!is.null(by)) as.integer(by), places)[if (is.null(rows[["set_aside"]])) TRUE else !rows$set_aside, , drop = FALSE]
-  examined <- ask(sound, paste0(if (!is.null(by)) "&by=true", if (!is.null(places)) "&sites=true"))
+  examined <- ask(sound, paste0(if (!is.null(by)) "&by=true", if (!is.null(places)) "&sites=true", if (NCOL(places) > 2) "&held=true"))
   for (message in examined[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))
   # A third coordinate is usually called z too.
   axes <- colnames(model$sites)
@@ -127,21 +127,22 @@ print.cholla_validation <- function(x, ...) {
   invisible(x)
 }
 
-# The fold of each site, or NULL for leave-one-out. Its attribute has, for each site, the first of its group or block.
+# The fold of each site, or NULL for leave-one-out. An attribute numbers any groups or blocks, from 0.
 deal_folds <- function(sites, folds, groups, blocks) {
   if (!is.null(blocks)) {
     if (!is.null(groups) || !isTRUE(blocks > 0)) invalid("`blocks` must be a positive length, and excludes `groups`")
     groups <- do.call(paste, unname(as.data.frame(floor(sites / blocks))))
   }
   if (is.null(groups) && is.null(folds)) return(NULL)
-  if (is.null(groups)) groups <- seq_len(nrow(sites))
+  is_random <- is.null(groups)
+  if (is_random) groups <- seq_len(nrow(sites))
   if (sum(dim(groups) > 1) > 1) invalid("`groups` must be a vector in the order of the rows; for a raster, take terra::values()")
   if (length(groups) != nrow(sites)) invalid("`groups` must have a label for each of the ", nrow(sites), " rows that were fitted")
   refuse_rounded(groups <- of_integer64(groups, TRUE), "groups")
   units <- match(groups, unique(groups))
   count <- min(if (is.null(folds)) USUAL_FOLDS else folds, max(units))
   if (count < 2) invalid("all rows would be held out together; use more folds, or smaller blocks")
-  structure(sample.int(max(units))[units] %% count + 1, first_alike = match(units, units))
+  structure(sample.int(max(units))[units] %% count + 1, group = if (!is_random) units - 1)
 }
 
 hold_out <- function(fit, fold, cluster, progress) {

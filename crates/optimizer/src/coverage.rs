@@ -1,7 +1,8 @@
 //! Whether a validation's intervals cover better in some regions than in others. See `journal/decisions/scale.md`.
 //!
 //! The map is cut into *regions* of equally many rows, and each region into *parts*. Errors at nearby rows are correlated, so
-//! chance is not that of independent trials. It is measured by how much the parts of one region differ.
+//! chance is not that of independent trials. It is measured by how much the parts of one region differ. Rows that were held out
+//! as one *group* have like errors too, so chance is also measured by how much the groups in one region differ.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,9 @@ const BEYOND_CHANCE: f64 = 3.72;
 /// A difference matters if it is this share of the rows that the intervals should miss: three points at 95%.
 const MATTERS: f64 = 0.6;
 
+/// Groups are counted in so many lots, by the remainder of their numbers.
+const LOTS: usize = 16;
+
 /// Some rows, which have much the same place.
 #[derive(Clone, Copy)]
 struct Cell {
@@ -27,6 +31,21 @@ struct Cell {
     place: [f64; 2],
     rows: f64,
     covered: f64,
+    /// The same two counts for each lot.
+    lots: [[f32; 2]; LOTS],
+}
+
+impl Cell {
+    fn joined(self, other: &Self) -> Self {
+        let lots = std::array::from_fn(|lot| [0, 1].map(|nth| self.lots[lot][nth] + other.lots[lot][nth]));
+        Self { rows: self.rows + other.rows, covered: self.covered + other.covered, lots, ..self }
+    }
+}
+
+/// The two counts of each lot that has rows in some `cells`.
+fn lots(cells: &[Cell]) -> Vec<[f64; 2]> {
+    let of_lot = |lot: usize| [0, 1].map(|nth| cells.iter().map(|it| f64::from(it.lots[lot][nth])).sum());
+    (0..LOTS).map(of_lot).filter(|it| it[0] > 0.0).collect()
 }
 
 /// Counts by place how many rows their intervals cover. Its memory does not grow with the rows.
@@ -38,9 +57,11 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    /// Rows that were held out together must be given one `place`, since their errors are alike.
-    pub fn add(&mut self, place: [f64; 2], is_covered: bool) {
-        self.count(Cell { place, rows: 1.0, covered: f64::from(is_covered) });
+    /// `group` numbers the rows that were held out together, from 0.
+    pub fn add(&mut self, place: [f64; 2], group: Option<usize>, is_covered: bool) {
+        let mut lots = [[0.0; 2]; LOTS];
+        group.inspect(|group| lots[group % LOTS] = [1.0, f32::from(is_covered)]);
+        self.count(Cell { place, rows: 1.0, covered: f64::from(is_covered), lots });
         while self.cells.len() > MOST_CELLS {
             let finest = FINEST * bounds(self.cells.values()).sides().into_iter().fold(0.0, f64::max);
             self.side = (2.0 * self.side).max(finest).max(f64::MIN_POSITIVE);
@@ -50,27 +71,38 @@ impl Coverage {
 
     fn count(&mut self, cell: Cell) {
         let key = cell.place.map(|x| if self.side > 0.0 { (x / self.side).floor() } else { x } + 0.0);
-        let own = self.cells.entry(key.map(f64::to_bits)).or_insert(Cell { rows: 0.0, covered: 0.0, ..cell });
-        (own.rows, own.covered) = (own.rows + cell.rows, own.covered + cell.covered);
+        self.cells.entry(key.map(f64::to_bits)).and_modify(|own| *own = own.joined(&cell)).or_insert(cell);
     }
 
     /// What to tell the user, if regions differ by more than chance, and by enough to matter to intervals of this `level`.
     pub fn warning(&self, level: f64) -> Option<String> {
         let cells = Vec::from_iter(self.cells.values().copied());
+        let (groups, mut scratch) = (lots(&cells).len(), Vec::new());
         let at_size = |cuts: u32| {
-            let mut cells = cells.clone();
-            let mut regions = halved(&mut cells, cuts);
-            let surprise = surprise(&mut regions)?;
+            scratch.clone_from(&cells);
+            let mut regions = halved(&mut scratch, cuts);
+            let of_parts = surprise(&mut regions).filter(|&it| it > BEYOND_CHANCE)?;
+            let of_groups =
+                if groups > 0 { surprise_among_groups(&regions).unwrap_or(0.0) } else { of_parts };
             regions.sort_by(|a, b| share(a).total_cmp(&share(b)));
             let (worst, best) = (regions.first()?, regions.last()?);
-            (surprise > BEYOND_CHANCE && share(best) - share(worst) > MATTERS * (1.0 - level))
-                .then(|| (surprise, described(worst), described(best)))
+            (share(best) - share(worst) > MATTERS * (1.0 - level))
+                .then(|| (of_parts.min(of_groups), described(worst), described(best)))
         };
-        let (_, worst, best) = CUTS.into_iter().filter_map(at_size).max_by(|a, b| a.0.total_cmp(&b.0))?;
-        Some(format!(
-            "coverage differs between regions by more than chance: it is {worst}, and {best}. So the variance is not \
-             the same all over the map; let it change there with `scale`"
-        ))
+        let (surprise, worst, best) =
+            CUTS.into_iter().filter_map(at_size).max_by(|a, b| a.0.total_cmp(&b.0))?;
+        if surprise > BEYOND_CHANCE {
+            return Some(format!(
+                "coverage differs between regions by more than chance: it is {worst}, and {best}. So the variance is not \
+                 the same all over the map; let it change there with `scale`"
+            ));
+        }
+        (groups < LOTS).then(|| {
+            format!(
+                "coverage is {worst}, and {best}. With only {groups} groups or blocks held out, that may be chance; hold \
+                 out more and smaller ones to tell"
+            )
+        })
     }
 }
 
@@ -129,11 +161,35 @@ fn surprise(regions: &mut [&mut [Cell]]) -> Option<f64> {
         return None;
     }
     let degrees = [regions.len() - 1, parts - regions.len()].map(|count| count as f64);
+    Some(as_normal(between / degrees[0], within / degrees[1], overall, degrees))
+}
+
+/// The same with chance judged by the groups. Nothing if a region has, in effect, fewer than two of them on average.
+fn surprise_among_groups(regions: &[&mut [Cell]]) -> Option<f64> {
+    let all = regions.iter().map(|region| rows(region)).sum::<f64>();
+    let overall = regions.iter().map(|region| rows(region) * share(region)).sum::<f64>() / all;
+    let (mut between, mut within, mut degrees) = (0.0, 0.0, 0.0);
+    for region in regions {
+        let (count, own, lots) = (rows(region), share(region), lots(region));
+        between += count * (own - overall).powi(2);
+        // The variance of the region's share, by the jackknife over its groups. It counts by how many those are, in effect.
+        let moved = |&[rows, covered]: &[f64; 2]| (covered - own * rows).powi(2) / (count - rows).max(1.0);
+        let spare = count * count / lots.iter().map(|it| it[0] * it[0]).sum::<f64>() - 1.0;
+        within += spare * lots.iter().map(moved).sum::<f64>();
+        degrees += spare;
+    }
+    let count = regions.len() as f64;
+    (degrees >= count)
+        .then(|| as_normal(between / (count - 1.0), within / degrees, overall, [count - 1.0, degrees]))
+}
+
+/// The ratio of two mean squares with these `degrees` of freedom, as a standard normal variable. `overall` is the coverage.
+fn as_normal(between: f64, within: f64, overall: f64, degrees: [f64; 2]) -> f64 {
     // Parts that happen to agree better than independent rows would are no evidence.
-    let ratio = between / degrees[0] / (within / degrees[1]).max(overall * (1.0 - overall));
+    let ratio = between / within.max(overall * (1.0 - overall));
     // Paulson's approximation of the F distribution.
     let ([a, b], root) = (degrees.map(|count| 2.0 / (9.0 * count)), libm::cbrt(ratio));
-    Some(((1.0 - b) * root - (1.0 - a)) / (a + b * root * root).sqrt())
+    ((1.0 - b) * root - (1.0 - a)) / (a + b * root * root).sqrt()
 }
 
 #[cfg(test)]
@@ -149,10 +205,46 @@ mod tests {
         for _ in 0..places {
             let place: [f64; 2] = random.random();
             let is_covered = random.random_bool(chance(place[0]));
-            (0..rows).for_each(|_| coverage.add(place, is_covered));
+            (0..rows).for_each(|_| coverage.add(place, None, is_covered));
         }
         assert!(coverage.cells.len() <= MOST_CELLS);
         coverage.warning(0.95)
+    }
+
+    /// Of 4,000 rows, with the `group` of each place. A row's error is mostly its group's, times the `deviation` at its `x`.
+    fn in_groups(
+        seed: u64,
+        group: impl Fn(usize, [f64; 2]) -> usize,
+        deviation: impl Fn(f64) -> f64,
+    ) -> Option<String> {
+        let (mut random, mut coverage) = (ChaCha8Rng::seed_from_u64(seed), Coverage::default());
+        let normal = |random: &mut ChaCha8Rng| (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+        let shared = Vec::from_iter((0..2_000).map(|_| normal(&mut random)));
+        for row in 0..4_000 {
+            let place: [f64; 2] = random.random();
+            let (group, own) = (group(row, place), normal(&mut random));
+            let error = deviation(place[0]) * (0.8 * shared[group] + 0.6 * own);
+            coverage.add(place, Some(group), error.abs() < 1.96);
+        }
+        coverage.warning(0.95)
+    }
+
+    fn blocks(side: usize) -> impl Fn(usize, [f64; 2]) -> usize {
+        move |_, place| place.into_iter().fold(0, |number, x| number * side + (x * side as f64) as usize)
+    }
+
+    #[test]
+    fn groups_of_any_width_neither_hide_a_difference_nor_make_one() {
+        let is_sure = |text: &String| text.contains("more than chance");
+        for side in [2, 3, 5, 9, 15, 40] {
+            let alarms = (0..100).filter_map(|seed| in_groups(seed, blocks(side), |_| 1.0)).filter(is_sure);
+            assert!(alarms.count() <= 1, "{side}");
+        }
+        assert_eq!((0..100).find_map(|seed| in_groups(seed, |row, _| row % 30, |_| 1.0)), None);
+        let uneven = |x: f64| if x < 0.5 { 0.5 } else { 2.0 };
+        assert!(in_groups(0, |row, _| row % 30, uneven).is_some_and(|it| is_sure(&it)));
+        assert!(in_groups(0, blocks(15), uneven).is_some_and(|it| is_sure(&it)));
+        assert!(in_groups(0, blocks(3), uneven).is_some());
     }
 
     #[test]

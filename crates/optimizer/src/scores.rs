@@ -12,7 +12,8 @@ use crate::chi_squared;
 const GAP: f64 = 100.0;
 /// Where the noise rises with no such gap, it is this many times more than the variance of their values alone.
 const GRADUAL: f64 = 100.0;
-/// If those rows are fewer than one in this many, they may vary so little by chance, and the gap must be wider.
+/// If those rows are fewer than one in this many, they may vary so little by chance, and the gap must be wider. So it must if they
+/// do not vary at all.
 const FEW: f64 = 20.0;
 const WIDER_GAP: f64 = 1e6;
 /// Rows whose mean squared z is at least this are really about as noisy as they are said to be.
@@ -113,13 +114,17 @@ impl Sums {
         }
     }
 
-    /// The variance that a noise must be far above to set a row aside from these rows. Nothing if they show no spread.
+    /// The variance that a noise must be far above to set a row aside from these rows. Nothing if they show none.
     fn variance(&self) -> Option<f64> {
         // The most precise rows may be those with the least values. Their predictions still show how the field varies.
         let of_predictions = libm::exp(self.log_variances / self.predicted as f64);
         let signal = of_predictions.max(self.squares / self.rows as f64);
         let variance = (self.most_noise + signal).min(GRADUAL * (self.least_noise + signal));
-        (self.rows >= SHOW_SPREAD && self.squares > 0.0).then_some(variance)
+        (signal > 0.0).then_some(variance)
+    }
+
+    fn shows_spread(&self) -> bool {
+        self.rows >= SHOW_SPREAD && self.squares > 0.0
     }
 
     fn scores_of_group(&self) -> GroupScores {
@@ -209,7 +214,8 @@ impl Tally {
         let (mut sound, mut set_aside) = (Sums::default(), None);
         for (nth, &bin) in self.bins.values().enumerate() {
             let is_far_above = |variance: f64| {
-                let least_gap = if FEW * (sound.rows as f64) < all as f64 { WIDER_GAP } else { GAP };
+                let are_few = FEW * (sound.rows as f64) < all as f64;
+                let least_gap = if are_few || !sound.shows_spread() { WIDER_GAP } else { GAP };
                 let limit = GAP_IF_REALLY_NOISY * variance;
                 let doubtful = self.bins.values().skip(nth).take_while(|it| it.least_noise <= limit);
                 bin.least_noise > least_gap * variance

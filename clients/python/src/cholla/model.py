@@ -703,8 +703,8 @@ class Model:
         if screen:
             request |= {"screen": 4 if screen is True else screen}
         labels = None if groups is None else self._labels(groups)
-        dealt, first_alike = deal(sites, folds, labels, blocks, seed)
-        scored_by, places = None if by is None else self._labels(by), sites.iloc[first_alike, :2].to_numpy(float)
+        dealt, places = deal(sites, folds, labels, blocks, seed)
+        scored_by = None if by is None else self._labels(by)
         if scored_by is not None and len(scored_by) != len(sites):
             raise errors.InvalidInput(f"`by` must have a label for each of the {len(sites)} rows")
         rows, by_site = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))

@@ -71,13 +71,16 @@ class Validation:
         return pd.Series({name: answer[name] for name in SCORES}, dtype=float)
 
     def _examined(self, labels: "pd.Series[Any] | None", places: NDArray[np.float64] | None) -> "Validation":
-        """With the scores of the rows that have each of the `labels`, and a warning if coverage depends on their `places`."""
+        """With the scores of the rows that have each of the `labels`, and a warning if coverage depends on their `places`.
+
+        Those are two coordinates, after the number of any group or block that was held out.
+        """
         further, query = list[Any](), ""
         if labels is not None:
             numbers, levels = pd.factorize(labels, sort=True, use_na_sentinel=False)
             further, query = [numbers], "&by=true"
         if places is not None:
-            further, query = [*further, *places.T], f"{query}&sites=true"
+            further, query = [*further, *places.T], f"{query}&sites=true" + "&held=true" * (places.shape[1] > 2)
         answer = self._ask(0.95, query, [column[self._is_scored] for column in further])
         for warning in (uneven := tuple(answer.get("warnings", ()))):
             warn(warning, PredictionWarning)
@@ -133,8 +136,9 @@ def _as_doubles(*columns: ArrayLike) -> bytes:
 
 def deal(
     sites: pd.DataFrame, folds: int | None, groups: "pd.Series[Any] | None", blocks: float | None, seed: int
-) -> tuple[NDArray[np.intp] | None, NDArray[np.intp]]:
-    """The fold of each site, from 0, or nothing for leave-one-out. And for each, the first site of its group or block."""
+) -> tuple[NDArray[np.intp] | None, NDArray[np.float64]]:
+    """The fold of each site, from 0, or nothing for leave-one-out. And the places by which coverage is examined."""
+    places = sites.iloc[:, :2].to_numpy(float)
     if blocks is not None:
         if groups is not None or not blocks > 0:
             raise InvalidInput("`blocks` must be a positive length, and excludes `groups`")
@@ -147,12 +151,13 @@ def deal(
     elif folds is not None:
         units = np.arange(len(sites))
     else:
-        return None, np.arange(len(sites))
+        return None, places
     count = min(USUAL_FOLDS if folds is None else folds, units.max() + 1)
     if count < 2:
         raise InvalidInput("all rows would be held out together; use more folds, or smaller blocks")
-    firsts = np.unique(units, return_index=True)[1]
-    return np.asarray(np.random.default_rng(seed).permutation(units.max() + 1)[units] % count), firsts[units]
+    if blocks is not None or groups is not None:
+        places = np.column_stack([units, places])
+    return np.asarray(np.random.default_rng(seed).permutation(units.max() + 1)[units] % count), places
 
 
 def hold_out(

@@ -17,7 +17,7 @@ use crate::blocking;
 use crate::datasets::LARGEST_FILE;
 
 /// Holds the counts of coverage by place, and the sums of the most groups.
-const COUNTS_BYTES: u64 = 8 << 20;
+const COUNTS_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -31,15 +31,18 @@ pub struct Asked {
     #[serde(default)]
     by: bool,
     /// Says that each row ends with two more doubles, the first coordinates of its site, and asks whether coverage differs
-    /// between regions. Leave out the rows that are set aside, and give those that were held out together one site.
+    /// between regions. Leave out the rows that are set aside.
     #[serde(default)]
     sites: bool,
+    /// With `sites`, says that one more double comes before those two. It numbers the groups or blocks that were held out, from 0.
+    #[serde(default)]
+    held: bool,
 }
 
 impl Asked {
     /// How many doubles a row has.
     fn width(self) -> usize {
-        4 + usize::from(self.by) + 2 * usize::from(self.sites)
+        4 + usize::from(self.by) + usize::from(self.sites) * (2 + usize::from(self.held))
     }
 
     fn add(self, row: &[u8], (tally, coverage): &mut (Tally, Coverage)) -> Result<(), Error> {
@@ -50,17 +53,20 @@ impl Asked {
         let value = if shift.is_some() { value.exp() } else { value };
         let held = Held { value, predicted: Marginal { location, spread, shift } };
         tally.add(held, noise);
+        let group = |nth: usize| {
+            let whole = Some(number(nth) as u32).filter(|&it| f64::from(it) == number(nth));
+            whole.ok_or_else(|| invalid("the number of a group must be a whole one, from 0"))
+        };
         if self.by {
-            let group = Some(number(4)).filter(|&it| f64::from(it as u32) == it);
-            let group = group.ok_or_else(|| invalid("the number of a group must be a whole one, from 0"))?;
-            tally.add_to_group(held, &(group as u32).to_string())?;
+            tally.add_to_group(held, &group(4)?.to_string())?;
         }
         if let Some(is_covered) = tally.covers(held).filter(|_| self.sites) {
             let place = [2, 1].map(|back| number(self.width() - back));
             if !place.iter().all(|it| it.abs() <= 1e100) {
                 return Err(invalid("the coordinates of a site must be numbers of at most 1e100"));
             }
-            coverage.add(place, is_covered);
+            let group = self.held.then(|| group(self.width() - 3)).transpose()?;
+            coverage.add(place, group.map(|it| it as usize), is_covered);
         }
         Ok(())
     }

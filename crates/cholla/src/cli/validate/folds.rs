@@ -44,8 +44,8 @@ pub struct Folds {
     pub count: usize,
     /// The fold of each row, from 0.
     pub of_row: Vec<usize>,
-    /// For each row, the first that is in its group or block. In random folds that is the row itself.
-    pub first_alike: Vec<usize>,
+    /// The number of each row's group or block. Random folds have none.
+    pub groups: Option<Vec<usize>>,
 }
 
 impl Options {
@@ -69,13 +69,11 @@ impl Options {
         }
         order.shuffle(&mut ChaCha8Rng::seed_from_u64(self.seed));
         let count = self.folds.map_or(USUAL_FOLDS, usize::from).min(order.len());
-        let mut firsts = vec![0; order.len()];
-        units.iter().enumerate().rev().for_each(|(row, &unit)| firsts[unit] = row);
         Ok(Some(Folds {
             scheme,
             count,
             of_row: units.iter().map(|&unit| order[unit] % count).collect(),
-            first_alike: units.iter().map(|&unit| firsts[unit]).collect(),
+            groups: (scheme != "folds").then_some(units),
         }))
     }
 }

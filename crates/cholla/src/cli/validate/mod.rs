@@ -322,8 +322,10 @@ fn summarize(
         for (row, &held) in rows.iter().enumerate().filter(|it| is_set_aside(data, &all, it.0) != Some(true))
         {
             groups.map_or(Ok(()), |labels| tally.add_to_group(held, &labels[row]))?;
-            let first = folds.map_or(row, |folds| folds.first_alike[row]);
-            tally.covers(held).inspect(|&it| coverage.add([0, 1].map(|axis| coordinates[axis][first]), it));
+            let group = folds.and_then(|folds| Some(folds.groups.as_ref()?[row]));
+            tally
+                .covers(held)
+                .inspect(|&it| coverage.add([0, 1].map(|axis| coordinates[axis][row]), group, it));
         }
         Ok::<_, Error>((tally.scores(), coverage))
     };
