@@ -17,14 +17,19 @@ mark_of <- function(fit, name) if (name %in% names(fit$spatial$marks)) fit$spati
 
 known_noise <- function(fit) if (is.null(known <- mark_of(fit, "noise"))) numeric(stats::nobs(fit)) else known
 
+# The variance of each row's pollutant, over that of the first.
+row_units <- function(fit) if ("scale2" %in% names(fit$parameters)) c(1, fit$parameters[["scale2"]]^2)[row_kinds(fit)] else 1
+
+row_kinds <- function(fit) fit$spatial$columns[[MARKS[["nugget_by"]]]]
+
 row_variances <- function(fit) {
   terms <- c("variance", "variance2", "static_variance", "drift_variance")
-  (sum(fit$parameters[terms], na.rm = TRUE) + row_nuggets(fit)) * row_scales(fit)^2 + known_noise(fit)
+  (sum(fit$parameters[terms], na.rm = TRUE) * row_units(fit) + row_nuggets(fit)) * row_scales(fit)^2 + known_noise(fit)
 }
 
 # From 1 down to 0 for a row that is set aside. The precise rows are the fewest that could carry the fit.
 row_weights <- function(fit) {
-  variances <- row_variances(fit)
+  variances <- row_variances(fit) / row_units(fit)
   enough <- min(fit$df + 1, length(variances))
   pmin(NOISIER * sort(variances, partial = enough)[enough] / variances, 1)
 }
@@ -186,12 +191,14 @@ spread_within_levels <- function(fit) {
 steps_beside <- function(fit, covariance) {
   if (!length(covariance)) return(list())
   at <- fit$parameters[rownames(covariance)]
-  units <- ifelse(names(at) == "angle", 1, at)
+  is_scale <- startsWith(names(at), "scale_")
+  units <- ifelse(names(at) == "angle", 1, ifelse(is_scale, sqrt(diag(covariance)), at))
   most <- vapply(fit$domains[names(at)], function(domain) c(as.double(domain$upper$value), Inf)[1], 0)
   axes <- eigen(covariance / outer(units, units), symmetric = TRUE)
   lapply(seq_along(at), function(axis) {
     step <- BESIDE * sqrt(max(axes$values[axis], 0)) * axes$vectors[, axis]
     step <- step / max(1, abs(step[names(at) != "angle"]))
-    replace(fit$parameters, names(at), pmin(ifelse(names(at) == "angle", (at + step) %% 180, at * exp(step)), most))
+    moved <- ifelse(names(at) == "angle", (at + step) %% 180, ifelse(is_scale, at + units * step, at * exp(step)))
+    replace(fit$parameters, names(at), pmin(moved, most))
   })
 }

@@ -7,7 +7,8 @@
 #' other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
 #' fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 #' Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
-#' smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
+#' smooth term if the field is weak, and for one that rests on few knots, levels or rows of a kind. A fit with a `local`
+#' term gets none. The cluster may run the larger fit again: without its field, to check a test of the covariance, or by REML
 #' if the mean can absorb much of the field, as a factor of regions does. A term gets no p-value if REML then finds a field
 #' that could mimic any effect of it. Nor does it if its levels differ, but so they would in a field that is stretched
 #' along them, such as one that is new each day, and the data cannot rule that out. Then fix the `range`, if you know it.
@@ -123,7 +124,7 @@ ratio_test <- function(small, large) {
   absent <- c(ratio = 1, variance2 = 0, effect_variance = 0)
   absent[grep("^(slope_variance|scale_)", names(large$parameters), value = TRUE)] <- 0
   held <- c(small$fixed, absent[setdiff(names(absent), names(small$parameters))])
-  if (has_local_term(large)) return(replace(none("a `local` term is worked out from the values"), "statistic", NA_real_))
+  if (has_local_term(large)) return(replace(none(LOCAL), "statistic", NA_real_))
   if (!df || !is_special_case(small, large, held)) return(replace(none("neither is a special case of the other"), "statistic", NA_real_))
   if (!small$converged || !large$converged) return(none("one of the fits has not converged"))
   if (length(small[["surplus"]]) != length(large[["surplus"]])) return(none("the fits count the Jacobian of different rows; fit both again"))

@@ -3,6 +3,8 @@
 
 # A field is plain to see if it raises the log-likelihood this far above that of noise alone.
 PLAIN_FIELD <- 20
+# It does if its variance is so many standard errors from zero.
+PLAIN_VARIANCE <- 10
 # Otherwise, the error of a term that varies over the whole region is known to about this many degrees of freedom.
 SMOOTH_DF <- 3
 # It has fewer, down to one, unless the data are worth this many independent observations of the term for each.
@@ -25,6 +27,7 @@ MIMICKED <- "a field of very long range fits the data as well, and cannot be tol
 DECISIVE <- 0.05
 FAR_APART <- 3
 UNDECIDED <- "its levels differ, but the data do not rule out a field that is stretched along them and would do the same"
+LOCAL <- "a `local` term is worked out from the values"
 
 # For the contrasts of the mean that are orthogonal to the columns of `others`: Wald's statistic, times `scale` and
 # divided by their number, is taken to have an F distribution with `df` degrees of freedom below. There may be a reason
@@ -60,6 +63,7 @@ reference <- function(fit, others, restricted = by_reml(fit)) {
 
 # The same for a p-value, which is no less than any `lasting_tail`: that of a field which could mimic the term.
 reference_of_test <- function(fit, others, restricted = by_reml(fit)) {
+  if (has_local_term(fit)) return(list(withheld = LOCAL))
   if (hides_effects(fit, others)) return(list(withheld = HIDDEN))
   if (!may_hide_a_lasting_field(fit, others)) return(reference(fit, others, restricted))
   if (is.character(restricted)) return(list(withheld = restricted))
@@ -77,10 +81,10 @@ reference_as_fitted <- function(fit, others, levels = cells(fit)) {
   left <- max(units - fit$df + 1, min(sum(weights) - fit$df + 1, SMOOTH_DF), 1)
   scale <- left / max(units - fit$reml * ncol(design), left)
   is_plain <- observations >= FEWEST_OBSERVATIONS && isTRUE(has_plain_field(fit))
-  answer <- function(df) list(scale = scale, df = df, is_plain = is_plain, units = units)
+  answer <- function(df) list(scale = scale, df = min(df, components_df(fit, others, left)), is_plain = is_plain, units = units)
   if (is_plain) return(answer(left))
   basis <- contrasts_beyond(sqrt(weights) * others, sqrt(weights) * design)
-  blend <- function(share, df) 1 / (share^2 / df + (1 - share^2) / left)
+  blend <- function(share, df) blended(share, df, left)
   smooth_df <- min(max(observations / OBSERVATIONS_A_DF, 1), SMOOTH_DF)
   df <- blend(smooth_share(cbind(fit$spatial$sites, mark_of(fit, "time")), basis, weights), smooth_df)
   of_replicates <- 0
@@ -136,6 +140,31 @@ ratio_tail <- function(large, others, statistic, df) {
 
 # A weak field hides in the terms of the mean: its estimate shrinks, and with it their standard errors.
 has_plain_field <- function(fit) {
+  if (length(grep("^(nugget|scale_|slope_variance|effect_variance)", names(fit$parameters))) == 1) return(gain_over_noise(fit) > PLAIN_FIELD)
+  errors <- sqrt(diag(fit$vcov$covariance))
+  isTRUE(fit$parameters[["variance"]] > PLAIN_VARIANCE * errors["variance"]) || gain_over_the_rest(fit) > PLAIN_FIELD
+}
+
+# How far the field raises the log-likelihood above that of all else in the model: kinds, a scale, effects and slopes. The
+# cluster fits that, with a field of next to nothing. NA if it cannot.
+gain_over_the_rest <- function(fit) once(fit, paste("without field", fit$reml), {
+  all <- fit$parameters
+  is_nugget <- startsWith(names(all), "nugget")
+  is_field <- names(all) %in% c("variance", "variance2", "static_variance")
+  is_free <- is_nugget | grepl("^(scale_|slope_variance|effect_variance|drift_)", names(all)) & !names(all) %in% names(fit$fixed)
+  all[is_nugget] <- all[is_nugget] + sum(all[is_field])
+  all[is_field] <- 1e-9 * min(all[is_nugget])
+  mean <- fit$spatial[["mean"]]
+  if (fit$reml) mean$reml <- TRUE
+  rest <- tryCatch(
+    run_again(replace(fit, c("fixed", "parameters"), list(all[!is_free], all)), mean = mean, standard_errors = FALSE),
+    cholla_error = function(error) if (error$code %in% c("cancelled", "unavailable")) stop(error)
+  )
+  fit$loglik - c(rest[["loglik"]], NA)[1]
+})
+
+# The same for a model with nothing else but one nugget.
+gain_over_noise <- function(fit) {
   values <- to_gaussian(fit, fit$spatial$columns$value)
   design <- stats::model.matrix(fit)
   known <- known_noise(fit)
@@ -147,7 +176,7 @@ has_plain_field <- function(fit) {
     sum(stats::dnorm(qr.resid(white, values / deviations), log = TRUE) - log(deviations)) - restriction
   }
   whole <- log(mean(qr.resid(plain, values)^2))
-  fit$loglik - log_jacobian(fit) - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective > PLAIN_FIELD
+  fit$loglik - log_jacobian(fit) - stats::optimize(noise_alone, whole + c(-20, 2), maximum = TRUE)$objective
 }
 
 # How much of an orthonormal basis of weighted contrasts a quadratic in the coordinates and the time explains, beyond what

@@ -23,7 +23,8 @@ The null distributions are those of \code{test} in \code{\link[=cholla]{cholla()
 other, nor if the smaller lacks a whole field. Nor does a term of the mean that varies so slowly that the data are worth
 fewer than 200 independent observations of it, such as a linear trend over ten ranges. The table's heading then says why.
 Other tests of the mean are from F distributions, which allow for the covariance being estimated. They are cautious for a
-smooth term if the field is weak. The cluster may run the larger fit again: to check a test of the covariance, or by REML
+smooth term if the field is weak, and for one that rests on few knots, levels or rows of a kind. A fit with a \code{local}
+term gets none. The cluster may run the larger fit again: without its field, to check a test of the covariance, or by REML
 if the mean can absorb much of the field, as a factor of regions does. A term gets no p-value if REML then finds a field
 that could mimic any effect of it. Nor does it if its levels differ, but so they would in a field that is stretched
 along them, such as one that is new each day, and the data cannot rule that out. Then fix the \code{range}, if you know it.
