@@ -134,7 +134,8 @@ pub async fn fits(options: FitsOptions, output: Output) -> Result<(), Failure> {
         FitsAction::List => output.result(&client.fits().await?, |list| fit_table(&list.fits))?,
         FitsAction::Follow { id } => {
             client.discover().await?;
-            let fit = &fit::follow(&mut client, &id).await?;
+            let fit = fit::follow(&mut client, &id).await?;
+            let fit = &api::Fit { error: super::given::Reading::relocated(&fit), ..fit };
             fit::conclude(&fit::Concluded { fit, range_unit: None }, output)?;
         }
         FitsAction::Export { id } => {

@@ -165,6 +165,9 @@ pub async fn run(mut options: Options, output: Output) -> Result<(), Failure> {
             columns: data.columns.clone(),
             terms,
             dropped: data.rows.dropped(),
+            dropped_runs: Some(data.rows.dropped_runs())
+                .filter(|it| it.len() <= Reading::MOST_RUNS)
+                .unwrap_or_default(),
             meaning,
         })?),
     };

@@ -44,9 +44,34 @@ pub struct Reading {
     #[serde(flatten)]
     pub terms: Terms,
     pub dropped: usize,
+    /// Those rows [by their runs](super::data::Rows::dropped_runs), unless there are over [`Self::MOST_RUNS`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dropped_runs: Vec<[usize; 2]>,
     /// For the cluster, which makes the fit's own from it.
     #[serde(default)]
     pub meaning: Meaning,
+}
+
+impl Reading {
+    pub const MOST_RUNS: usize = 500;
+
+    /// A fit's refusal with the rows of the user's file, or with a remark if those are not known. The page does the same.
+    pub fn relocated(fit: &api::Fit) -> Option<Error> {
+        let mut error = fit.error.clone()?;
+        let Some(data) = fit.data.as_ref().filter(|_| error.message.contains("data row ")) else {
+            return Some(error);
+        };
+        let Some(reading) =
+            data.read::<Self>().ok().filter(|it| it.dropped == 0 || !it.dropped_runs.is_empty())
+        else {
+            error.message += ". Those rows are counted without any that were dropped for gaps";
+            return Some(error);
+        };
+        let past = |row: usize, &[first, last]: &[usize; 2]| {
+            if first <= row { row + last.saturating_sub(first) + 1 } else { row }
+        };
+        Some(super::data::Rows::renumber(error, |place| reading.dropped_runs.iter().fold(place + 1, past)))
+    }
 }
 
 pub struct Given {

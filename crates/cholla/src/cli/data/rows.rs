@@ -166,6 +166,12 @@ impl Rows {
         self.dropped.len()
     }
 
+    /// The first and the last of each run of dropped rows, counted from 1. None if those do not tell which row a value is from.
+    pub fn dropped_runs(&self) -> Vec<[usize; 2]> {
+        let runs = self.dropped.chunk_by(|a, b| a + 1 == *b).filter(|_| self.stacked.is_none());
+        runs.map(|run| [run[0] + 1, run[0] + run.len()]).collect()
+    }
+
     /// Words an error in what the cluster is sent with the row and the column of the user's file.
     pub(super) fn locate(&self, mut error: DataError, columns: &[Column]) -> Error {
         let DataError::Cell { row, column, .. } = &mut error else { return invalid(error) };

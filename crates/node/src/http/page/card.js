@@ -1,7 +1,8 @@
 // The card of one fit: its state, its estimates, how it converges, and its maps.
 
 import { chart } from "./chart.js";
-import { $, bar, count, element, fillList, fillTable, get, getIfThere, mark, ordinal } from "./common.js";
+import { $, bar, count, element, fillList, fillTable, get, getIfThere, mark, ordinal, whole } from "./common.js";
+import { countCancelled, rowsOf } from "./history.js";
 
 /** Maps are looked for among so many of a fit's last evaluations. */
 const LATEST = 10;
@@ -73,11 +74,13 @@ function showProgress(listed, evaluation) {
 }
 
 function showDetails({ fit, csv, evaluations }) {
-  const [names, ...lines] = csv.trim().split("\n").map((line) => line.split(","));
-  const rows = lines.map((line) => Object.fromEntries(names.map((name, column) => [name, line[column]])));
+  const rows = rowsOf(csv);
+  const cancelled = countCancelled(rows);
   const points = rows.filter((row) => row.profile_loglik).map((row) => ({ nth: ordinal(+row.seq), loglik: +row.profile_loglik }));
-  $("fit-title").textContent = `fit ${fit.id} of ${fit.owner}, after ${count(fit.ended, "evaluation")}`;
-  const warnings = element("span", { className: "wary" }, fit.error?.message ?? fit.warnings?.join(" ") ?? "");
+  $("fit-title").textContent = `fit ${fit.id} of ${fit.owner}, after ${count(fit.ended - cancelled, "evaluation")}`;
+  if (cancelled) $("fit-title").append(`, with ${whole(cancelled)} more cancelled`);
+  const caveats = [fit.error && inRowsOfFile(fit), ...(fit.warnings ?? []), ...(fit.notes ?? []), fit.notice];
+  const warnings = element("span", { className: "wary" }, caveats.filter(Boolean).map(sentence).join(" "));
   $("fit-state").replaceChildren(stateOf(fit), " ", fit.parameters ? STATES[wordFor(fit)][1] : "", " ", warnings);
   fillList($("estimate"), fit.parameters ? estimates(fit) : []);
   $("estimate").className = fit.converged ? "" : "provisional";
@@ -86,6 +89,17 @@ function showDetails({ fit, csv, evaluations }) {
   $("fit-note").textContent = [...remarks(fit), legend].filter(Boolean).join(" ");
   Object.assign($("export"), { hidden: false, onclick: () => save(csv, `fit-${fit.id}.csv`) });
   showMaps(fit, evaluations);
+}
+
+const sentence = (text) => text.replace(/^./, (first) => first.toUpperCase()).replace(/\.?$/, ".");
+
+/** The cluster counts the rows that it was sent. The shell's fits say which others the file had. `cholla fits follow` does the same. */
+function inRowsOfFile({ error: { message }, data }) {
+  if (!data || data.dropped === 0 || !message.includes("data row ")) return message;
+  const runs = data.dropped_runs;
+  if (!Array.isArray(runs) || !runs.every(Array.isArray)) return `${message}. Those rows are counted without any that were dropped for gaps`;
+  const past = (row, [first, last]) => (first <= row ? row + last - first + 1 : row);
+  return message.replace(/(?<=data row )\d+/g, (row) => runs.reduce(past, +row));
 }
 
 const figure = (value, digits = 6) => `${+value.toPrecision(digits)}`;
@@ -106,8 +120,10 @@ function estimates({ coefficients, parameters, uncertainty, intervals = [], logl
 }
 
 /** What the estimates cannot be read without. */
-function remarks({ parameters, transform, centre, meaning, information, intervals, test }) {
+function remarks({ parameters, transform, centre, meaning, information, intervals, test, scale = [], scale_centre: at = [], ...fit }) {
   if (!parameters) return [];
+  const [slopes, kinds] = [meaning?.slopes ?? fit.slopes, meaning?.nugget_by ?? fit.nugget_by];
+  const owners = (stem, all) => all.map((owner, nth) => `${stem}${nth ? nth + 1 : ""} for ${owner}`).join(", ");
   const hypothesis = Object.entries(test?.hypothesis ?? {}).map(([name, value]) => `${name} = ${figure(value)}`).join(", ");
   return [
     meaning?.response && `The model is of ${meaning.response.join(" and ")}.`,
@@ -115,6 +131,9 @@ function remarks({ parameters, transform, centre, meaning, information, interval
     meaning?.metres && `Ranges are in units of ${figure(meaning.metres)} m.`,
     meaning?.dated && "Ranges in time are in days.",
     meaning?.levels && `The nuggets are, in order, those of ${meaning.levels.join(", ")}.`,
+    kinds && (meaning?.levels ? `Those are levels of ${kinds}.` : `Each level of ${kinds} has a nugget, in rising order.`),
+    slopes && `The slopes have ${owners("slope_variance", slopes)}, on knots ${figure(fit.knots)} apart.`,
+    at.length && `The variances hold where ${scale.map((term, nth) => `${term} is ${figure(at[nth])}`).join(", ")}.`,
     transform && "The coefficients and the variances are those of log(value + shift). The log-likelihood is that of the values.",
     centre && `The angle is from east at longitude ${centre[0]}, latitude ${centre[1]}.`,
     information && `The covariance's standard errors (±) are from the ${information} information.`,

@@ -20,16 +20,20 @@ export async function refreshCluster() {
   const busy = sum(measured.map((node) => node.rates.busy * node.threads)) / sum(measured.map((node) => node.threads));
   const all = nodes.length + status.lost.length;
   const answering = element("span", { className: heard.length < all ? "bad" : "" }, `${whole(heard.length)} of ${whole(all)}`);
+  // The status has everyone's queue, but only the caller's fits.
+  const unfinished = sum(status.fits.map((fit) => fit.evaluations - fit.ended));
+  const queued = Math.max(0, Math.min(status.queued, unfinished - status.running));
+  const others = status.queued > queued && `and ${whole(status.queued - queued)} of other analysts`;
   fillList($("figures"), [
     ["Nodes answering", answering],
     ["Can lose", status.can_lose.zones ? count(status.can_lose.zones, "zone") : count(status.can_lose.nodes, "node")],
     ["Workers idle", measured.length ? percent(1 - busy) : "–"],
     ["Between nodes", measured.length ? `${bytes(sum(measured.map((node) => node.rates.sent)))}/s` : "–"],
     ["Running", whole(status.running)],
-    ["Queued", whole(status.queued)],
-    ["Saved / failed", `${whole(totals.saved)} / ${whole(totals.failed)}`],
+    ["Queued", whole(queued), others],
+    ["Saved by all analysts", whole(totals.saved), totals.failed && `${whole(totals.failed)} more failed or were cancelled`],
   ]);
-  $("queue-title").textContent = `${whole(status.running)} running, ${whole(status.queued)} waiting for nodes`;
+  $("queue-title").textContent = `${whole(status.running)} running, ${whole(queued)} waiting for nodes`;
   const workers = count(sum(nodes.map((node) => node.threads)), "worker");
   const risk = status.nodes.length > 1 ? "not everything is saved twice yet" : "one disk only: nothing is saved twice";
   const warning = status.saved_twice ? "" : ` · ${risk}`;
@@ -46,6 +50,7 @@ export async function refreshCluster() {
 /** Takes back what the page has said of the present, once the cluster has failed to answer. */
 export function doubtCluster() {
   $("figures").querySelectorAll("dd").forEach((figure) => figure.replaceChildren("unknown"));
+  ["queue-title", "fit-progress"].forEach((id) => $(id).replaceChildren());
   const unknown = listed.nodes.map((node) => bareRow(node, mark("idle", "unknown")));
   fillTable($("nodes"), TITLES, [...listed.lost.map(lostRow), ...unknown], "");
 }

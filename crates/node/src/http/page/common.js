@@ -6,7 +6,7 @@ export const $ = (id) => document.getElementById(id);
 const PATIENCE_MS = 15000;
 
 const NO_ANSWER = { code: "no_answer", message: "This node does not answer. Any other serves the same page." };
-const NO_QUORUM = "This node finds no quorum: too few of the cluster's voters answer it. Try another node's page.";
+const NO_QUORUM = "Too many nodes are down, or cut off from this one. Work waits until they are back. Try another node's page.";
 const ODD_TOKEN = { code: "unauthorized", message: "No token has curly quotes or accents. Paste the token alone." };
 
 /** The answer to a GET, as JSON or text. Any failure is thrown as a `code` and a `message` for the user. */

@@ -3,7 +3,7 @@
 import { $, get } from "./common.js";
 import { doubtCluster, refreshCluster } from "./cluster.js";
 import { followAddress, refreshFits } from "./fits.js";
-import { refreshTiles } from "./tiles.js";
+import { doubtRuns, refreshTiles } from "./tiles.js";
 
 const sleep = (seconds) => new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
 const troubles = new Map();
@@ -20,7 +20,7 @@ async function keepFresh(refresh) {
       } catch (error) {
         if (!("token" in sessionStorage)) return;
         if (error.code === "unauthorized") return signOut(error.message);
-        if (["no_answer", "unavailable"].includes(error.code)) doubtCluster();
+        if (["no_answer", "unavailable"].includes(error.code)) [doubtCluster, doubtRuns].forEach((doubt) => doubt());
         if (!error.code) console.error(error);
         troubles.set(refresh, error.code ? error.message : "A part of this page could not be drawn. Reload it.");
         pause = 2;

@@ -7,7 +7,7 @@ use axum::routing::get;
 use super::app::App;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("icon.svg")),
@@ -16,6 +16,7 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/page/cluster.js", SCRIPT, include_str!("cluster.js")),
     ("/page/fits.js", SCRIPT, include_str!("fits.js")),
     ("/page/card.js", SCRIPT, include_str!("card.js")),
+    ("/page/history.js", SCRIPT, include_str!("history.js")),
     ("/page/chart.js", SCRIPT, include_str!("chart.js")),
     ("/page/tiles.js", SCRIPT, include_str!("tiles.js")),
 ];

@@ -11,6 +11,7 @@ const SUBJECTS = {
   kalman: "A Kalman filter, which takes one time after another on one node: ",
   kronecker: "A large panel. Its work is in windows of stations, which are not shown. This is only its matrix in time: ",
 };
+const TITLES = ["Fit", "Evaluation", "Sites", "Method", "Nodes", "Progress"];
 /** Only so many runs are asked for their progress. */
 const MOST_ASKED = 6;
 
@@ -37,7 +38,7 @@ export async function refreshTiles() {
     chosen: run === shown,
     choose: () => (followed = run),
   });
-  fillTable($("runs"), ["Fit", "Evaluation", "Sites", "Method", "Nodes", "Progress"], runs.map(row), "Nothing is running.");
+  fillTable($("runs"), TITLES, runs.map(row), "Nothing is running.");
   if (map?.tiles) {
     draw(map.rows);
     drawn = shown.method === "multiscale" ? "its coarse matrix" : "it";
@@ -52,6 +53,9 @@ export async function refreshTiles() {
   }
   return shown ? 0.4 : 1;
 }
+
+/** Takes back the list of what is running, once the cluster has failed to answer. */
+export const doubtRuns = () => fillTable($("runs"), TITLES, [], "Unknown until the cluster answers.");
 
 function progress(run) {
   if (run.recovering) return mark("wary", "rebuilding a lost node's tiles");
