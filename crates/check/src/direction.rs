@@ -10,6 +10,8 @@ pub struct Direction {
     pub weights: Vec<f64>,
     /// `v'x - w'z`.
     pub quadratic: Twofold,
+    /// The length of its computed products with the basis of the mean, or with the directions before it in that basis.
+    pub skew: f64,
     /// A bound on `|z|`.
     pub residual: f64,
     /// A bound on the error that the solves left in `z`: `delta` of Lemma 5.
@@ -42,6 +44,7 @@ impl Direction {
         Self {
             weights: (0..some[0].weights.len()).map(|at| length(&|it| it.weights[at])).collect(),
             quadratic: some.iter().map(|it| it.quadratic.hi.abs()).sum(),
+            skew: length(&|it| it.skew),
             residual: length(&|it| it.residual),
             z_error: length(&|it| it.z_error),
             probed: length(&|it| it.probed),
@@ -53,6 +56,11 @@ impl Direction {
                 data: length(&|it| it.reach.data),
             },
         }
+    }
+
+    /// By how much its computed square exceeds 1.
+    pub(super) fn surplus(&self) -> f64 {
+        (self.quadratic - 1.0).hi
     }
 
     /// Bounds its length in any norm by the triangle inequality, from the squared length of each of the data's vectors.

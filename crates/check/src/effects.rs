@@ -68,15 +68,14 @@ impl Effects {
     /// What they add to the log-determinant, from their directions in the `basis`. With it comes a bound on what rounding and the
     /// least variance do to the deviance, for data with this [`precision`](Self::precision) and this `quadratic` form.
     pub(super) fn logdet(&self, basis: &[Direction], precision: f64, quadratic: f64) -> (Twofold, f64) {
-        // The basis is triangular, so its diagonal has the determinant. Each direction is of length 1 only to rounding.
+        // The basis is triangular, so its diagonal has the determinant. Each direction is of length 1 only to rounding (Lemma 18).
         let pivots = basis
             .iter()
             .zip(1..)
             .zip(self.prior_noises())
             .map(|((along, level), noise)| libm::log(noise / along.weights[level].powi(2)));
         let sizes: f64 = pivots.clone().map(|pivot| 1.0 + pivot.abs()).sum();
-        let scaled: f64 = basis.iter().map(|along| (along.quadratic - 1.0).hi.abs()).sum();
         let raised = 2.0 * LEAST_VARIANCE * precision * (1.0 + quadratic.abs());
-        (pivots.sum(), 4.0 * ROUNDOFF * sizes + scaled + raised)
+        (pivots.chain(basis.iter().map(Direction::surplus)).sum(), 4.0 * ROUNDOFF * sizes + raised)
     }
 }

@@ -5,9 +5,10 @@
 
 use covariance::Jacobian;
 use serde::{Deserialize, Serialize};
-use tile::{Dense, Original, Precision, Twofold, dot, vectorized};
+use tile::{Twofold, dot};
 
 use super::direction::{Direction, Reach};
+use super::least_squares::{GramSchmidt, Measured};
 use super::{Effects, NORM_MARGIN, PROBES, ROUNDOFF, Within, accumulate};
 
 /// Only random effects make more of the data's vectors than this.
@@ -86,34 +87,25 @@ impl Grams {
     /// Generalized least squares (Lemma 18). Returns the residual of the values on the mean's `terms`, and a basis of those
     /// terms that is orthonormal under `inv(Sigma)`. `None` if their Gram matrix is not positive definite.
     pub fn regress(&self, terms: usize, sum_error: f64) -> Option<(Direction, Vec<Direction>)> {
-        let vectors = self.quadratic.len().isqrt();
-        let mut basis = Vec::new();
-        if terms > 0 {
-            let entry = |r: usize, c: usize| self.quadratic[(r + 1) * vectors + c + 1].hi;
-            let mut factor = Dense::from_fn(terms, terms, |r, c| entry(r, c).midpoint(entry(c, r)));
-            factor.cholesky().ok()?;
-            let mut inverse = Dense::from_fn(terms, terms, |r, c| f64::from(r == c));
-            inverse.solve_transposed(Original::new(factor, Precision::F64).whole());
-            let weight = |at: usize, c| if (1..=terms).contains(&at) { inverse.get(at - 1, c) } else { 0.0 };
-            let weights = |c| (0..vectors).map(|at| weight(at, c)).collect();
-            basis.extend((0..terms).map(|c| self.direction(weights(c), sum_error)));
+        let (mut algebra, mut basis) = (GramSchmidt::new(&self.quadratic), Vec::new());
+        for _ in 0..terms {
+            let unit = algebra.next_unit()?;
+            algebra.push(&unit.weights);
+            basis.push(self.direction(unit, sum_error));
         }
-        Some((self.residual_of(0, &basis, sum_error), basis))
+        Some((self.direction(algebra.residual(0), sum_error), basis))
     }
 
     /// What such a `basis` leaves of one vector.
     pub fn residual_of(&self, vector: usize, basis: &[Direction], sum_error: f64) -> Direction {
-        let mut weights = Vec::from_iter((0..self.quadratic.len().isqrt()).map(|at| f64::from(at == vector)));
-        for direction in basis {
-            let overlap = form(&self.quadratic, &weights, &direction.weights).hi;
-            weights.iter_mut().zip(&direction.weights).for_each(|(weight, its)| *weight -= overlap * its);
-        }
-        self.direction(weights, sum_error)
+        let mut algebra = GramSchmidt::new(&self.quadratic);
+        basis.iter().for_each(|along| algebra.push(&along.weights));
+        self.direction(algebra.residual(vector), sum_error)
     }
 
     /// The computed `a' inv(Sigma) b`.
     pub fn between(&self, a: &Direction, b: &Direction) -> f64 {
-        form(&self.quadratic, &a.weights, &b.weights).hi
+        GramSchmidt::new(&self.quadratic).between(&a.weights, &b.weights).hi
     }
 
     /// The forms with the approximate inverse, and with what any merged rows add `within` their stations.
@@ -141,7 +133,8 @@ impl Grams {
     }
 
     /// Lemma 17. An entry of a Gram matrix is off by at most `sum_error` times the lengths of its two vectors.
-    fn direction(&self, weights: Vec<f64>, sum_error: f64) -> Direction {
+    fn direction(&self, measured: Measured, sum_error: f64) -> Direction {
+        let (skew, Measured { weights, square, .. }) = (measured.skew(), measured);
         let reach = |gram: &[f64]| -> f64 {
             let diagonal = gram.iter().step_by(weights.len() + 1);
             weights.iter().zip(diagonal).map(|(weight, square)| weight.abs() * square.abs().sqrt()).sum()
@@ -159,7 +152,8 @@ impl Grams {
         let probed = |probe: usize| dot(&weights, self.probed[probe..].iter().step_by(probes)).powi(2);
         Direction {
             probed: ((0..probes).map(probed).sum::<f64>() / probes.max(1) as f64).sqrt(),
-            quadratic: form(&self.quadratic, &weights, &weights),
+            quadratic: square,
+            skew,
             residual: length(&self.residual),
             z_error: NORM_MARGIN * ((0..PROBES).map(asymmetry).sum::<f64>() / PROBES as f64).sqrt(),
             solution: length(&self.solution),
@@ -180,44 +174,4 @@ impl Grams {
             weights,
         }
     }
-}
-
-/// `a' M b`, with the symmetric part of `M`.
-fn form(matrix: &[Twofold], a: &[f64], b: &[f64]) -> Twofold {
-    if a.len() > FEW_VECTORS {
-        return if a == b {
-            wide_form(matrix, a, a)
-        } else {
-            (wide_form(matrix, a, b) + wide_form(matrix, b, a)) * 0.5
-        };
-    }
-    vectorized(
-        #[inline(always)]
-        || {
-            let mut sum = Twofold::ZERO;
-            for (r, row) in matrix.chunks(a.len()).enumerate() {
-                for (c, &entry) in row.iter().enumerate() {
-                    sum += (Twofold::product_of(a[r], b[c]) + Twofold::product_of(a[c], b[r])) * entry;
-                }
-            }
-            sum * 0.5
-        },
-    )
-}
-
-/// `a' M b`. It keeps a sum for each column, which the processor can add to side by side.
-fn wide_form(matrix: &[Twofold], a: &[f64], b: &[f64]) -> Twofold {
-    vectorized(
-        #[inline(always)]
-        || {
-            let mut sums =
-                vec![Twofold::ZERO; b.iter().rposition(|&it| it != 0.0).map_or(0, |last| last + 1)];
-            for (row, &weight) in matrix.chunks(a.len()).zip(a).filter(|(_, weight)| **weight != 0.0) {
-                for (sum, &entry) in sums.iter_mut().zip(row) {
-                    *sum += entry * weight;
-                }
-            }
-            sums.into_iter().zip(b).map(|(sum, &weight)| sum * weight).sum()
-        },
-    )
 }

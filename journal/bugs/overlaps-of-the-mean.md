@@ -1,0 +1,24 @@
+# A saved log-likelihood was off by up to 3.5e-3
+
+**Found by** the independent testing of the numbers, and then by that of the bound, whose climbing search reached a million times the `error_bound`.
+
+**How it showed.** Forty wells, three of them doubled at 30 cm, with no nugget and the mean `depth + x + y + temp`, were 1.4e-6 off. Coefficients and predicted means left their bounds too. Nothing warned. 2bd36ceb has it.
+
+**Cause.** Close pairs make all rough terms nearly parallel under `inv(Sigma)`, and an intercept is nearly a sum of strong effects. Their Gram matrix was factored in double, so the basis had overlaps of `u` times two reaches.
+The residual was taken off that basis in one pass, and each later direction put back some of the earlier ones. That has a third reach as a factor. Lemma 18 charged `4(p + 1)` roundoffs of two, by a count that nobody had proved.
+
+**Fix.** The lemma now assumes nothing of how the combinations were found. Their products are measured in double-double, and added to `k` and `h`. `check/src/least_squares.rs` repeats each pass of Gram-Schmidt until they stop falling.
+
+- The measured `b'Gb - 1` of each direction goes into the determinant. It used to be charged instead, which is why shares of 0.9998 were common.
+- The same mistake was in Lemma 19(a): the sums of the forms in double-double were charged on a combination's 1-norm, though their rounding does not cancel. They now have a term of their own. It was never seen to matter.
+
+**Cost.** With a zero mean nothing changes, and with a constant one a few dozen operations in double-double do. Fewer problems are refused, since the count was far too large where it was not too small. On the same drawn problems:
+
+| Drawn from | Problems | Answered by 5f7bdd7f | Now | No longer answered |
+|---|---|---|---|---|
+| all options | 394 | 280 | 292 | 0 |
+| nuggets below 1e-8, with a mean | 403 | 268 | 288 | 0 |
+| close pairs, with rough and smooth terms | 438 | 112 | 212 | 0 |
+
+**Tests.** `numbers/a_loglik_with_plain_covariates_is_off_by_a_millionth` and `numbers/a_loglik_with_effects_and_a_covariate_is_off_by_more_than_1e_8` in `tests/bugs`; `tests/test_climb.py`, which runs the search briefly;
+and `the_overlaps_that_are_left_are_charged` in `check`, which fails if either measured overlap is left out.
