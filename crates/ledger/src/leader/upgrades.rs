@@ -14,6 +14,7 @@ use futures_util::future::{join_all, select_ok};
 use itertools::Itertools;
 use record::Member;
 use record::state::Command;
+use record::stored::FORMAT;
 
 use super::Office;
 use crate::Error;
@@ -36,16 +37,16 @@ impl Office {
 
     /// Puts this format's rules in force, if they are not yet and can be.
     pub(super) async fn adopt_new_rules(&self) {
-        let are_in_force = self.voter.record.state().has_format_23();
+        let are_in_force = self.voter.record.state().format() >= FORMAT;
         if !are_in_force && self.is_upgrade_over() {
-            self.propose(Command::AdoptFormat23).await;
+            self.propose(Command::adopting(FORMAT).expect("each format has its command")).await;
         }
     }
 
     /// Whether the voters can read the commands of format 22, even if its rules are not in force yet. It is false if one says
     /// that it cannot, and `None` if too few answer to make a quorum without the others.
     pub(super) async fn voters_know_format_22(&self) -> Option<bool> {
-        if self.voter.record.state().has_format_22() {
+        if self.voter.record.state().format() >= 22 {
             return Some(true);
         }
         let (context, voters) = (&*self.context, Vec::from_iter(self.voter.record.membership().voter_ids()));
@@ -78,8 +79,9 @@ impl Office {
 
     /// The first node to answer speaks for its build.
     async fn knows_the_rules(&self, Member { peer, profile, .. }: &Member) -> Option<bool> {
-        let (config, rules) = (&self.context.config, self.voter.record.state().rules_in_force());
-        let Some((format, command)) = rules.filter(|_| profile.build != config.profile.build) else {
+        let (config, format) = (&self.context.config, self.voter.record.state().format());
+        let Some(command) = Command::adopting(format).filter(|_| profile.build != config.profile.build)
+        else {
             return Some(true);
         };
         let question = (profile.build.clone(), format);

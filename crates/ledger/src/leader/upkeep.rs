@@ -21,7 +21,7 @@ impl Office {
     pub(super) async fn note_time_of_day(&self) {
         let stamp = self.stamp();
         let error = self.voter.record.state().time_of_day_at(stamp).abs_diff(time_of_day());
-        let can_be_read = self.voter.record.state().has_format_20();
+        let can_be_read = self.voter.record.state().format() >= 20;
         if error > DATES_TOLERANCE && can_be_read {
             self.propose(Command::NoteTimeOfDay(time_of_day())).await;
         }

@@ -5,14 +5,10 @@
 
 use itertools::Itertools;
 
-use super::{Command, State};
+use super::State;
+use super::formats::OLDEST;
 
 impl State {
-    /// Whether [`Command::AdoptFormat19`] has been applied.
-    pub fn has_format_19(&self) -> bool {
-        self.has_format_19
-    }
-
     pub(super) fn adopt_format_19(&mut self) {
         if !std::mem::replace(&mut self.has_format_19, true) {
             self.presume_ignored_stalls();
@@ -20,19 +16,9 @@ impl State {
         self.keep_every_file();
     }
 
-    /// Whether [`Command::AdoptFormat20`] has been applied.
-    pub fn has_format_20(&self) -> bool {
-        self.has_format_20
-    }
-
     pub(super) fn adopt_format_20(&mut self) {
         self.adopt_format_19();
         self.has_format_20 = true;
-    }
-
-    /// Whether [`Command::AdoptFormat22`] has been applied.
-    pub fn has_format_22(&self) -> bool {
-        self.has_format_22
     }
 
     pub(super) fn adopt_format_22(&mut self) {
@@ -42,24 +28,27 @@ impl State {
         }
     }
 
-    /// Whether [`Command::AdoptFormat23`] has been applied.
-    pub fn has_format_23(&self) -> bool {
-        self.has_format_23
-    }
-
     pub(super) fn adopt_format_23(&mut self) {
         self.adopt_format_22();
         self.has_format_23 = true;
     }
 
-    /// The latest format whose rules are in force, and the command that put them so. Only a release that can read that
-    /// command knows them.
-    pub fn rules_in_force(&self) -> Option<(u32, Command)> {
-        (self.has_format_23.then_some((23, Command::AdoptFormat23)))
-            .or(self.has_format_22.then_some((22, Command::AdoptFormat22)))
-            .or(self.has_format_20.then_some((20, Command::AdoptFormat20)))
-            .or(self.has_format_19.then_some((19, Command::AdoptFormat19)))
-            .or(self.keeps_every_file.then_some((18, Command::KeepEveryFile)))
+    pub(super) fn adopt_format_24(&mut self) {
+        self.adopt_format_23();
+        self.has_format_24 = true;
+    }
+
+    /// The latest format whose rules are in force. No member is of an earlier one.
+    pub fn format(&self) -> u32 {
+        let adopted = [
+            (24, self.has_format_24),
+            (23, self.has_format_23),
+            (22, self.has_format_22),
+            (20, self.has_format_20),
+            (19, self.has_format_19),
+            (18, self.keeps_every_file),
+        ];
+        adopted.into_iter().find(|&(_, is_adopted)| is_adopted).map_or(OLDEST, |(format, _)| format)
     }
 
     /// The build that most of the members' threads run.

@@ -120,7 +120,7 @@ pub enum Command {
     /// From a member of a run that keeps losing nodes: its gang holds all the tiles before this rank.
     Headway { run: RunId, rank: u64 },
     /// From the leader, once all members run format 19 or later. It implies [`KeepEveryFile`](Self::KeepEveryFile).
-    /// Each rule that is new in that format asks for [`State::has_format_19`](super::State::has_format_19).
+    /// Each rule that is new in that format asks for `State::has_format_19`.
     AdoptFormat19,
     /// Likewise for format 20. It implies [`AdoptFormat19`](Self::AdoptFormat19).
     AdoptFormat20,
@@ -133,28 +133,14 @@ pub enum Command {
     SkipIds(u64),
     /// As [`AdoptFormat22`](Self::AdoptFormat22), which it implies, for format 23.
     AdoptFormat23,
+    /// Likewise for format 24.
+    AdoptFormat24,
 }
 
 impl Command {
     /// Whether a client may be told that what this does is saved.
     pub fn acknowledges(&self) -> bool {
         matches!(self, Self::Client { .. } | Self::Bearer { .. } | Self::Report { .. } | Self::Finish { .. })
-    }
-
-    /// Whether it may be logged only after [`Self::AdoptFormat19`].
-    pub fn needs_format_19(&self) -> bool {
-        matches!(self, Self::Client { order: Order::NoteRefusal(_), .. })
-    }
-
-    /// Whether it may be logged only after [`Self::AdoptFormat22`].
-    pub fn needs_format_22(&self) -> bool {
-        let (Self::Client { order, .. } | Self::Bearer { order, .. }) = self else { return false };
-        matches!(order, Order::ForgetNode(_))
-    }
-
-    /// Whether it may be logged only after [`Self::AdoptFormat23`].
-    pub fn needs_format_23(&self) -> bool {
-        matches!(self, Self::Client { order, .. } | Self::Bearer { order, .. } if order.needs_format_23())
     }
 
     /// The bytes in those of its parts whose length a client decides.
@@ -239,17 +225,6 @@ pub enum Order {
     ForgetNode(MemberId),
     /// Puts a [suspended](Token::suspended) token back in force. Any other stays as it is.
     ConfirmToken(u64),
-}
-
-impl Order {
-    /// Whether it has a request that a node of format 22 would not understand.
-    pub fn needs_format_23(&self) -> bool {
-        match self {
-            Self::Submit { submission, .. } => submission.needs_format_23,
-            &Self::CreateSearch { needs_format_23, .. } => needs_format_23,
-            _ => false,
-        }
-    }
 }
 
 /// Makes an order take effect once.

@@ -13,6 +13,7 @@ mod datasets;
 mod deletion;
 mod fits;
 mod forgetting;
+mod formats;
 #[cfg(any(test, debug_assertions))]
 mod invariants;
 mod kept;
@@ -176,6 +177,8 @@ pub struct State {
     marks: marks::Marks,
     #[serde(default, skip_serializing_if = "is_default")]
     has_format_23: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_format_24: bool,
 
     #[serde(skip)]
     changed: Vec<Topic>,
@@ -269,6 +272,7 @@ impl State {
             Command::AdoptFormat20 => self.adopt_format_20(),
             Command::AdoptFormat22 => self.adopt_format_22(),
             Command::AdoptFormat23 => self.adopt_format_23(),
+            Command::AdoptFormat24 => self.adopt_format_24(),
             Command::SkipIds(clock) => self.skip_ids(clock),
             Command::NoteTimeOfDay(time) => self.clock_offset = Some(time as i64 - self.now as i64),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),
