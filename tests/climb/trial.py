@@ -59,7 +59,7 @@ def answered(cluster, problem, question):
         answer = cluster.evaluate(fit, problem.point, **problem.request, **question)
         if file := answer.get("prediction", {}).get("file"):
             text = io.StringIO(cluster.request("GET", f"/v1/datasets/{file}/content"))
-            answer["prediction"] |= pd.read_csv(text, float_precision="round_trip").to_dict("list")
+            answer["prediction"] |= pd.read_csv(text).to_dict("list")
         return answer
     except Refused as refusal:
         return {"state": "failed", "error": {"code": str(refusal)[:150]}}
