@@ -5,6 +5,9 @@
     .venv/bin/python tests/calibration.py screening --datasets 100
     .venv/bin/python tests/calibration.py sensors --datasets 100
     .venv/bin/python tests/calibration.py anova --datasets 100
+    .venv/bin/python tests/calibration.py sites --datasets 10        # these three are in `calibration_of_options.py`
+    .venv/bin/python tests/calibration.py screenings --datasets 100
+    .venv/bin/python tests/calibration.py terms --datasets 100
 
 Each study counts events over its datasets, and prints a line of totals for each of its scenes.
 `test_calibration.py` is the quick form.
@@ -18,6 +21,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+import calibration_of_options
 import dense_knots
 import dense_models
 import maps
@@ -34,6 +38,8 @@ SECOND_POLLUTANT = {"scale2": 1, "correlation": 0.6, "nugget2": 0.1}
 LOGS = FIELD | {"shift": 5}
 FUSION = FIELD | {"nugget2": 0.3, "slope_variance": 0.1, "slope_variance2": 0.2}
 OF_FUSION = {"nugget_by": "kind", "slopes": ["height", "cheap"], "knots": 0.25}
+# The logarithm of the scale is -0.005 (year - 2010)^2, and a constant.
+SQUARE = {"scale_year": 20.1, "scale_square": -0.005}
 IN_TIME = FIELD | {"range": 0.2, "time_range": 2, "effect_variance": 0.1}
 NETWORK = IN_TIME | {"static_variance": 0.1, "drift_variance": 0.1, "drift_range": 4}
 
@@ -72,6 +78,8 @@ SCENES = {
     "fusion_slope": Scene(FUSION, "slope_variance", OF_FUSION, 400, reml=True),
     "fusion_bias": Scene(FUSION, "slope_variance2", OF_FUSION, 400),
     "fusion_no_bias": Scene(FUSION | {"slope_variance2": 0}, "slope_variance2", OF_FUSION, 400),
+    "scale_square": Scene(FIELD | SQUARE, "scale_square", {"scale": ["year", "square"]}),
+    "scale_year": Scene(FIELD | SQUARE, "scale_year", {"scale": ["year", "square"]}),
     "bivariate": Scene(FIELD | SECOND_POLLUTANT, "correlation", {"covariance": "bivariate", "nugget_by": "kind"}),
     "no_effects": Scene(FIELD | {"effect_variance": 0}, "effect_variance", {"effects": "group"}),
     "effects": Scene(FIELD | {"effect_variance": 0.2}, "effect_variance", {"effects": "group"}),
@@ -125,6 +133,10 @@ def drawn(rng, scene):
             sigma += dense_knots.between(table, table, truth, scene.options["knots"])
         nuggets = np.resize([truth["nugget"], truth.get("nugget2", truth["nugget"])], len(table))
         values = np.linalg.cholesky(sigma + np.diag(nuggets)) @ rng.standard_normal(len(table))
+    if "scale" in scene.options:
+        table["year"] = rng.integers(1995, 2026, len(table))
+        table["square"] = table.year**2
+        values *= np.exp(sum(truth[f"scale_{it}"] * (table[it] - table[it].mean()) for it in ("year", "square")))
     terms = {f"level{nth}": (table.index % scene.levels == nth).astype(int) for nth in range(1, scene.levels)}
     options = scene.options | {"mean": {"covariates": [*terms, *scene.options.get("slopes", [])], "reml": scene.reml}}
     if scene.noises:
@@ -338,6 +350,7 @@ STUDIES = {
     "screening": (screening, {"30x60": (30, 60), "40x365": (40, 365), "100x20": (100, 20)}),
     "sensors": (sensors, SENSORS),
     "anova": (anova, FACTORS),
+    **calibration_of_options.STUDIES,
 }
 
 

@@ -10,7 +10,10 @@ def by_chance(trials, rate):
     return stats.binom.isf(1e-4, trials, rate)
 
 
-@pytest.mark.parametrize("scene", ["range_noise", "effects_reml", "separable", "shift_reml", "shift_aside_reml"])
+@pytest.mark.parametrize(
+    "scene",
+    ["range_noise", "effects_reml", "separable", "shift_reml", "shift_aside_reml", "scale_square", "fusion_slope"],
+)
 def test_a_true_value_is_ruled_out_in_one_dataset_of_twenty(cluster, scene):
     found = totals(cluster, "inference", scene, range(20))
     assert max(found["rejected"], found["too_low"] + found["too_high"]) <= by_chance(20, 0.05), found

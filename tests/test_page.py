@@ -214,7 +214,7 @@ def test_a_lost_node_stays_in_view_and_an_outage_is_told_plainly(browser, tmp_pa
         assert lost not in text(browser, "#nodes")
 
         cluster.kill(1)
-        await_text(browser, "#trouble", "no quorum")
+        await_text(browser, "#trouble", "Too many nodes are down")
         assert "idempotency" not in text(browser, "#trouble")
         assert " of 2" not in text(browser, "#figures") and not browser.find_elements("css selector", "#nodes .good")
         cluster.kill(0)
