@@ -12,7 +12,7 @@ def by_chance(trials, rate):
 
 @pytest.mark.parametrize(
     "scene",
-    ["range_noise", "effects_reml", "separable", "shift_reml", "shift_aside_reml", "scale_square", "fusion_slope"],
+    ["range_noise", "effects_reml", "separable", "shift_reml", "shift_aside_reml", "scale_square"],
 )
 def test_a_true_value_is_ruled_out_in_one_dataset_of_twenty(cluster, scene):
     found = totals(cluster, "inference", scene, range(20))

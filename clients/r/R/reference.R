@@ -146,7 +146,7 @@ has_plain_field <- function(fit) {
 }
 
 # How far the field raises the log-likelihood above that of all else in the model: kinds, a scale, effects and slopes. The
-# cluster fits that, with a field of next to nothing. NA if it cannot.
+# cluster fits that, with a field of next to nothing. NA if it cannot, or is gone, and tests are then as cautious as for a weak field.
 gain_over_the_rest <- function(fit) once(fit, paste("without field", fit$reml), {
   all <- fit$parameters
   is_nugget <- startsWith(names(all), "nugget")
@@ -158,7 +158,7 @@ gain_over_the_rest <- function(fit) once(fit, paste("without field", fit$reml), 
   if (fit$reml) mean$reml <- TRUE
   rest <- tryCatch(
     run_again(replace(fit, c("fixed", "parameters"), list(all[!is_free], all)), mean = mean, standard_errors = FALSE),
-    cholla_error = function(error) if (error$code %in% c("cancelled", "unavailable")) stop(error)
+    cholla_error = function(error) if (inherits(error, "cholla_cancelled")) stop(error)
   )
   fit$loglik - c(rest[["loglik"]], NA)[1]
 })
