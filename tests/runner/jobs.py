@@ -44,6 +44,7 @@ def build_simulator() -> Job:
         for first in range(0, SEEDS, SEEDS_IN_A_JOB):
             seeds = f"{first}..{first + SEEDS_IN_A_JOB}"
             yield Job(f"scripts/simulate {seeds}", [str(SIMULATOR), seeds, "--jobs=2"], ROOT)
+        yield Job("scripts/simulate 1 --crowd=200", [str(SIMULATOR), "1", "--crowd=200"], ROOT)
 
     return Job("build the simulator", ["scripts/simulate", "--build"], ROOT, followers)
 

@@ -54,22 +54,18 @@ impl Config {
         }
     }
 
-    /// The longest that the leader holds a long poll, and so the time between a member's heartbeats.
+    /// The longest that the leader holds a long poll, and so the usual time between a member's heartbeats.
     pub(crate) fn beat(&self) -> Duration {
         self.failure_timeout / 4
+    }
+
+    /// The longest time between a member's heartbeats, in [the largest clusters](crate::pace).
+    pub(crate) fn longest_beat(&self) -> Duration {
+        self.beat() * 2
     }
 
     /// The time between the leader's checks on the members.
     pub(crate) fn tick(&self) -> Duration {
         self.failure_timeout / 16
     }
-}
-
-/// Members that can search for a leader at the usual pace, without keeping the voters from electing one.
-const UNPACED_MEMBERS: usize = 250;
-
-/// The longest that a member pauses between its calls in an outage. In a larger cluster it grows with the members, so that
-/// all their calls together do not.
-pub(crate) fn longest_backoff(failure_timeout: Duration, members: usize) -> Duration {
-    failure_timeout.mul_f64(0.5 * members.max(UNPACED_MEMBERS) as f64 / UNPACED_MEMBERS as f64)
 }

@@ -25,7 +25,7 @@ pub async fn keep_testing(context: Arc<Context>) {
     // One voter, so that this takes one connection, and each node another.
     let choice = rand::random::<u32>() as usize;
     loop {
-        sleep(context.config.failure_timeout).await;
+        sleep(context.between_chores(context.config.failure_timeout)).await;
         // The voters may be overloaded, which would pass for this fault.
         if !context.backoff().is_zero() {
             continue;
@@ -67,6 +67,7 @@ async fn passes(context: &Context, voter: SocketAddr) -> Option<bool> {
 
 /// Whether another node has just answered this one's heartbeat.
 fn is_answered(context: &Context) -> bool {
-    let is_fresh = context.last_beat.lock().is_some_and(|at| at.elapsed() < context.config.beat() * 2);
+    let lately = context.beat_interval() + context.config.beat();
+    let is_fresh = context.last_beat.lock().is_some_and(|at| at.elapsed() < lately);
     is_fresh && context.office.borrow().is_none()
 }

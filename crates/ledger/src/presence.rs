@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::context::Context;
 use crate::disk::store::Store;
 use crate::route::Router;
-use crate::wire::{Beat, Request};
+use crate::wire::Beat;
 
 /// Complaints that one heartbeat carries.
 const MOST_COMPLAINTS: usize = 256;
@@ -45,14 +45,15 @@ impl Presence {
             biased;
             () = self.gone.cancelled() => {}
             () = self.beat(&context, &router) => {}
-            () = router.keep_retrying_the_silent() => {}
+            () = router.keep_retrying_the_shunned() => {}
             () = router.keep_in_touch() => {}
         }
+        router.end_search();
         self.assignments.send_replace(Assignments::default());
     }
 
     async fn beat(&self, context: &Context, router: &Router) {
-        let mut version = None;
+        let (mut version, mut hold) = (None, None);
         while !context.stop.is_cancelled() {
             let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
             let leaving = self.hindrance.borrow().is_some();
@@ -67,12 +68,13 @@ impl Presence {
                 can_vote: context.store.lock().is_some() && !is_disabled,
                 health,
                 complaints: std::mem::take(&mut *self.complaints.lock()).into_iter().collect(),
+                hold: hold.take(),
             };
             // The leader goes on filling the reserve until it hears of that.
             let filled =
                 OptionFuture::from(store.as_ref().filter(|_| !health.is_full).map(Store::until_full));
             let outcome = tokio::select! {
-                outcome = router.ask(Request::Beat(beat)) => outcome,
+                outcome = router.beat(beat) => outcome,
                 Some(()) = filled => continue,
             };
             let reply = match outcome {
@@ -88,10 +90,20 @@ impl Presence {
                 }
             };
             *context.last_beat.lock() = Some(Instant::now());
+            let (members, reply) = match reply {
+                Reply::Heard { members, assignments } => (
+                    Some(members),
+                    assignments.map_or(Reply::Done, |(version, it)| Reply::Assignments(version, it)),
+                ),
+                reply => (None, reply),
+            };
+            context.note_members(members);
             match reply {
                 Reply::Assignments(newer, assignments) if Some(newer) > version => {
                     if version.replace(newer).is_none() {
                         tracing::info!(%peer, "joined the cluster");
+                        // Or members that join together would stay in step.
+                        hold = Some(context.stagger()).filter(|hold| !hold.is_zero());
                     }
                     self.assignments.send_replace(assignments);
                 }

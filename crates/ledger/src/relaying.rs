@@ -2,29 +2,30 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
-use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::{Instant, timeout_at};
+use record::state::OLDEST_FORMAT;
+use tokio::time::timeout;
 
+use crate::Error;
 use crate::context::{Context, Leading};
 use crate::voter::Voter;
-use crate::wire::{Answer, Call, Request};
+use crate::wire::{Answer, Beat, Call, Request};
 
 pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
     let office = context.office.borrow().clone();
     if let Some(office) = office {
         return Some(settle(&*office, call.request).await);
     }
-    let voter = context.voter.borrow().clone();
     // A voter that was replaced is not told of later leaders.
-    let Some(voter) = voter.filter(|_| context.directory.borrow().voters.contains(&context.address)) else {
+    if !context.is_a_voter() {
         return Some(no_leader(&context));
-    };
-    // Only a member that canvasses lists the voter that it calls.
-    if matches!(call.request, Request::Beat(_)) && call.relay_to.contains(&context.address) {
-        return answer_overdue_beat(&context, &voter, call).await;
     }
+    if matches!(call.request, Request::Beat(_)) && call.relay_to.contains(&context.address) {
+        return Some(answer_overdue_beat(&context, call).await);
+    }
+    let Some(voter) = context.voter.borrow().clone() else { return Some(no_leader(&context)) };
     match other_leader(&context, &voter) {
         None => Some(no_leader(&context)),
         Some(leader) if !call.relay_to.contains(&leader) => Some(Answer::Elsewhere(Some(leader))),
@@ -35,48 +36,60 @@ pub async fn answer_call(context: Arc<Context>, call: Call) -> Option<Answer> {
     }
 }
 
-/// Every voter gets a copy of such a heartbeat, and from every member if the leader is silent or slow.
-///
-/// So only a few are relayed at a time, or a slow leader would get five times its load. And a voter that is elected meanwhile
-/// answers them itself. It then hears at once from all the members that live, and need not wait to learn which do not.
-async fn answer_overdue_beat(context: &Context, voter: &Voter, call: Call) -> Option<Answer> {
-    // Its sender waits no longer, and it would no longer show that its sender lives.
-    let deadline = Instant::now() + context.config.beat() * 2;
-    if let Some(leader) = other_leader(context, voter) {
-        let relayed = async {
-            let Ok(Ok(_turn)) = timeout_at(deadline, context.overdue_beats.acquire()).await else {
-                return Some(Answer::Elsewhere(Some(leader)));
-            };
-            relay(context, leader, call.request.clone()).await
-        };
+/// Holds the heartbeat of a member that searches for the leader, until there is one. So no member has to call again and again,
+/// and a voter that is elected hears at once from all that live.
+async fn answer_overdue_beat(context: &Context, call: Call) -> Answer {
+    let mut office = context.office.subscribe();
+    let opened = async { office.wait_for(Option::is_some).await.ok()?.clone() };
+    let found = async {
         tokio::select! {
-            answer = relayed => return answer,
-            () = voter.until_deposed(leader) => {}
+            Some(office) = opened => Ok(office),
+            answer = through_another_leader(context, call.clone()) => Err(answer),
         }
+    };
+    // After that, the heartbeat would no longer show that its sender lives.
+    match timeout(context.config.beat() * 2, found).await {
+        Ok(Ok(office)) => settle(&*office, call.request).await,
+        Ok(Err(answer)) => answer,
+        Err(_) => no_leader(context),
     }
-    Some(match timeout_at(deadline, coming_office(context, voter)).await {
-        Ok(Some(office)) if Instant::now() < deadline => settle(&*office, call.request).await,
-        _ => {
-            other_leader(context, voter).map_or_else(|| no_leader(context), |it| Answer::Elsewhere(Some(it)))
-        }
-    })
 }
 
-/// This node's office once it opens. Nothing as soon as the node neither stands for it nor has won it.
-async fn coming_office(context: &Context, voter: &Voter) -> Option<Arc<dyn Leading>> {
-    let (mut office, mut metrics) = (context.office.subscribe(), voter.raft.server_metrics());
-    let is_standing = |state| matches!(state, ServerState::Candidate | ServerState::Leader);
-    let follows = async {
+/// Waits for a leader that the caller can reach, or that answers this node in its place.
+///
+/// If the leader is slow, every member's heartbeat is overdue. So only a few are relayed at a time.
+async fn through_another_leader(context: &Context, call: Call) -> Answer {
+    let voter = context.voter.subscribe().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+    let Some(voter) = voter else { return no_leader(context) };
+    let (mut metrics, first) = (voter.raft.server_metrics(), other_leader(context, &voter));
+    if first.is_some_and(|leader| !call.relay_to.contains(&leader)) {
+        return Answer::Elsewhere(first);
+    }
+    let relayed = async {
+        let (leader, _turn) = (first?, context.overdue_beats.acquire().await);
+        relay(context, leader, without_hold(call.request)).await
+    };
+    // A later leader may owe the caller an answer only because it has held the call until now.
+    let successor = async {
         loop {
-            let state = metrics.borrow_watched().state;
-            if !is_standing(state) || metrics.changed().await.is_err() {
-                return;
+            match other_leader(context, &voter) {
+                leader if leader.is_some() && leader != first => return Answer::Elsewhere(leader),
+                _ if metrics.changed().await.is_err() => return no_leader(context),
+                _ => {}
             }
         }
     };
     tokio::select! {
-        office = office.wait_for(Option::is_some) => office.ok()?.clone(),
-        () = follows => None,
+        Some(Answer::Settled(outcome)) = relayed => Answer::Settled(outcome),
+        answer = successor => answer,
+    }
+}
+
+/// A heartbeat that the leader is to answer at once, if the leader can be told so.
+fn without_hold(request: Request) -> Request {
+    match request {
+        Request::Beat(beat) => Request::Beat(Beat { hold: beat.hold.and(Some(Duration::ZERO)), ..beat }),
+        other => other,
     }
 }
 
@@ -86,7 +99,12 @@ async fn settle(office: &dyn Leading, request: Request) -> Answer {
 
 async fn relay(context: &Context, leader: SocketAddr, request: Request) -> Option<Answer> {
     let (service, call) = (request.service(), Call { request, relay_to: Vec::new() });
-    context.call(leader, service, &call, context.config.failure_timeout).await.ok()
+    match context.call(leader, service, &call, context.config.failure_timeout).await {
+        Err(transport::Error::Unread) if call.request.least_format() > OLDEST_FORMAT => {
+            Some(Answer::Settled(Box::new(Err(Error::UpgradeAwaited))))
+        }
+        answer => answer.ok(),
+    }
 }
 
 fn other_leader(context: &Context, voter: &Voter) -> Option<SocketAddr> {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use record::admission::{Health, Timing};
-use record::state::{Command, Outcome, Query, Ticket};
+use record::state::{Command, OLDEST_FORMAT, Outcome, Query, Ticket};
 pub use record::wire::{decode, decode_pair, encode, length};
 use record::{Demand, Digest, FitId, Member, MemberId, RunId};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,15 @@ impl Request {
     pub fn service(&self) -> Service {
         if matches!(self, Self::Beat(_)) { Service::Beats } else { Service::Calls }
     }
+
+    /// A node of an earlier format cannot read it.
+    pub fn least_format(&self) -> u32 {
+        match self {
+            Self::Write { command, .. } => command.least_format(),
+            Self::Read { query, .. } => query.least_format(),
+            Self::Beat(_) | Self::Timing(_) | Self::Tolerance | Self::Claim(..) => OLDEST_FORMAT,
+        }
+    }
 }
 
 /// A member's heartbeat. It is held until the member's assignments change, or the next is due.
@@ -65,12 +74,17 @@ pub struct Beat {
     pub health: Health,
     /// The members that it cannot reach, by run.
     pub complaints: Vec<(RunId, MemberId)>,
+    /// For how long it may be held, if that is not the usual time. A leader before format 24 cannot read this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Call {
     pub request: Request,
     /// Nodes that the caller cannot reach. If one of them leads, pass the call on instead of naming it.
+    ///
+    /// A member that searches for the leader also lists the voter that it calls. That one then waits for a leader.
     pub relay_to: Vec<SocketAddr>,
 }
 

@@ -9,6 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use ptg::Handover;
 use serde::{Deserialize, Serialize};
 use transport::Peer;
@@ -699,6 +700,35 @@ pub struct Assignments {
     pub owed_copies: usize,
     /// How often a sweep has been ordered, as by a deletion. When this changes, ask which of one's files are condemned.
     pub condemnations: u64,
+}
+
+/// What nodes often need of the [`Status`]. Its length does not grow with the cluster.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    /// How many there are.
+    pub members: usize,
+    /// As [`Status::voters`].
+    pub voters: Vec<SocketAddr>,
+    /// The build that all members run. There is none amid an upgrade.
+    pub build: Option<String>,
+    /// How many fits have a run under way.
+    pub running_fits: usize,
+}
+
+impl Overview {
+    /// `runs` has the fit of each run.
+    pub fn of<'a>(
+        members: impl ExactSizeIterator<Item = &'a Member>,
+        voters: Vec<SocketAddr>,
+        runs: impl Iterator<Item = FitId>,
+    ) -> Self {
+        Self {
+            members: members.len(),
+            voters,
+            build: members.map(|member| &member.profile.build).all_equal_value().ok().cloned(),
+            running_fits: runs.unique().count(),
+        }
+    }
 }
 
 /// How far the record's history has come.

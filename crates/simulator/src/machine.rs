@@ -21,6 +21,7 @@ pub struct Machine {
     pub dir: PathBuf,
     pub build: String,
     pub is_paused: bool,
+    pub has_clients: bool,
     process: Option<Process>,
 }
 
@@ -33,7 +34,15 @@ struct Process {
 
 impl Machine {
     pub fn new(number: usize, address: SocketAddr, dir: PathBuf) -> Self {
-        Self { number, address, dir, build: "first".into(), is_paused: false, process: None }
+        Self {
+            number,
+            address,
+            dir,
+            build: "first".into(),
+            is_paused: false,
+            has_clients: true,
+            process: None,
+        }
     }
 
     pub fn start(&mut self, cluster: ClusterId, config: Config) {
@@ -41,6 +50,7 @@ impl Machine {
         let process = Process { runtime, ledger: Arc::default(), writes: Arc::default() };
         let (number, address, dir) = (self.number, self.address, self.dir.clone());
         let (started, writes) = (process.ledger.clone(), process.writes.clone());
+        let has_clients = self.has_clients;
         process.runtime.spawn(async move {
             let launch = Launch { credential: Credential::Key(cluster), seeds: Seeds::Others, address };
             let folder = Folder::open(&dir, launch).await.unwrap();
@@ -48,7 +58,10 @@ impl Machine {
             let endpoint = Endpoint::bind(address, None, secret).await.unwrap();
             let ledger = Ledger::start(config, endpoint, folder).await.unwrap();
             history().disks.insert(number, ledger.disk());
-            keep_busy(started.get_or_init(|| ledger).clone(), writes).await;
+            let ledger = started.get_or_init(|| ledger).clone();
+            if has_clients {
+                keep_busy(ledger, writes).await;
+            }
         });
         self.process = Some(process);
     }

@@ -7,8 +7,10 @@
 //! | `clients` | the load on each node |
 //! | `machine`, `world` | one node, and all of them with the faults that can befall them |
 //! | `scenes` | which faults a seed gets, and in what order |
+//! | `crowd` | a large idle cluster, and what its members ask of the voters |
 
 mod clients;
+mod crowd;
 mod history;
 mod machine;
 mod scenes;
@@ -44,6 +46,9 @@ struct Arguments {
     /// Of a range, run only the seeds that get this scene.
     #[arg(long)]
     scene: Option<String>,
+    /// For one seed: in place of its scene, count the voters' traffic among so many members, in health and in outages.
+    #[arg(long)]
+    crowd: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -60,9 +65,9 @@ fn parse_seeds(text: &str) -> Result<Seeds, std::num::ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, jobs, scene } = Arguments::parse();
+    let Arguments { seeds, jobs, scene, crowd } = Arguments::parse();
     match seeds {
-        Seeds::One(seed) => run_one(seed),
+        Seeds::One(seed) => run_one(seed, crowd),
         Seeds::Many(seeds) => {
             let is_wanted = |&seed: &u64| scene.as_ref().is_none_or(|name| scenes::of(seed).0 == name);
             let cores = thread::available_parallelism().map_or(1, usize::from);
@@ -72,7 +77,7 @@ fn main() -> ExitCode {
 }
 
 /// Any panic fails the seed, whether in a check or in a node.
-fn run_one(seed: u64) -> ExitCode {
+fn run_one(seed: u64, crowd: Option<usize>) -> ExitCode {
     // A sync costs nothing in memory.
     let folder = TempDir::with_prefix_in("cholla-simulator-", "/dev/shm")
         .or_else(|_| TempDir::new())
@@ -90,7 +95,11 @@ fn run_one(seed: u64) -> ExitCode {
     // This thread has drawn the keys of its hash tables already.
     thread::scope(|scope| {
         let thread = thread::Builder::new().stack_size(STACK_BYTES);
-        thread.spawn_scoped(scope, || play(seed, folder.path())).expect("a thread");
+        let run = || match crowd {
+            Some(members) => crowd::play(members, folder.path()),
+            None => play(seed, folder.path()),
+        };
+        thread.spawn_scoped(scope, run).expect("a thread");
     });
     ExitCode::SUCCESS
 }

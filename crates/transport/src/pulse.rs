@@ -13,6 +13,8 @@ pub(crate) const PARCELS_GRACE: u32 = 3;
 
 /// A link in use is asked for a sign of life after a second without one, if anybody waits for that.
 const PING: u32 = 4;
+/// The greatest [patience](Pulse::patience). A silence is forgotten once a link has been out of use, so it must not be longer.
+pub(crate) const MOST_PATIENCE: u32 = 4;
 /// A link is in use for ten seconds after it was last wanted.
 const IN_USE: u32 = 40;
 /// Its last answer vouches for its path for half a minute.
@@ -34,6 +36,8 @@ pub(crate) struct Pulse {
     is_excused: bool,
     /// By how many ticks the last answer was overdue.
     lag: u32,
+    /// How many times as long as usual the far end may be silent. Zero counts as one.
+    pub patience: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -58,6 +62,10 @@ impl Pulse {
     /// Whether a ping would tell anything: somebody has asked and no answer is on its way, or one is long overdue.
     pub fn is_watched(&self) -> bool {
         self.watched_for > 0 && self.unanswered.is_none() || self.overdue() >= PING
+    }
+
+    fn between_pings(&self) -> u32 {
+        PING * self.patience.max(1)
     }
 
     fn overdue(&self) -> u32 {
@@ -101,9 +109,9 @@ impl Pulse {
         self.since_heard < LATELY && self.overdue() < PING
     }
 
-    /// Whether the far end has answered in the last two seconds.
+    /// Whether the far end has answered in the last two seconds of its patience.
     pub fn is_fresh(&self) -> bool {
-        self.since_heard < 2 * PING
+        self.since_heard < 2 * self.between_pings()
     }
 
     pub fn tick(&mut self) -> Due {
@@ -113,8 +121,8 @@ impl Pulse {
         self.unanswered = self.unanswered.map(|ticks| ticks.saturating_add(1));
         if self.is_in_use() {
             // Four ticks can be less than a second.
-            let is_due =
-                if self.is_excused { self.since_heard > PING } else { self.since_heard.is_multiple_of(PING) };
+            let (heard, pause) = (self.since_heard, self.between_pings());
+            let is_due = if self.is_excused { heard > pause } else { heard.is_multiple_of(pause) };
             if is_due { Due::Ping } else { Due::Nothing }
         } else if self.since_heard < IN_USE {
             Due::Nothing

@@ -5,14 +5,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, broadcast};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Counters, Secret};
+use crate::{Counters, Hangup, Secret};
 
 pub(crate) type Service =
     Arc<dyn Fn(u64, Bytes) -> Pin<Box<dyn Future<Output = Bytes> + Send>> + Send + Sync>;
@@ -24,7 +24,9 @@ pub(crate) struct Shared {
     pub parcels: RwLock<Option<ParcelHandler>>,
     pub counters: Mutex<Counters>,
     pub open: CancellationToken,
-    pub hangups: broadcast::Sender<u64>,
+    pub hangups: broadcast::Sender<Hangup>,
+    /// See [`Endpoint::set_patience`](crate::Endpoint::set_patience).
+    pub patience: AtomicU32,
     /// For each service, the connections that others have open to it.
     pub callers: [AtomicUsize; 256],
     /// Places for the connections that this node relays.

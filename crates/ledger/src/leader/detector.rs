@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use record::MemberId;
 use record::admission::Health;
 
-use crate::config::longest_backoff;
+use crate::pace::longest_backoff;
 
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
 const MASS_SILENCE_FACTOR: u32 = 3;
@@ -38,6 +38,8 @@ enum Finding {
 #[derive(Clone, Copy)]
 struct Heard {
     at: Instant,
+    /// How much longer than usual its next heartbeat is to take, in a large cluster.
+    leeway: Duration,
     can_vote: bool,
     health: Health,
     /// The outdated version of its assignments that its heartbeats name, and since when they have.
@@ -61,9 +63,16 @@ impl Detector {
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
         let stuck_at = self.heard.get(&member).and_then(|heard| heard.stuck_at);
-        self.heard.insert(member, Heard { at: now, can_vote, health: self.stated_health(member), stuck_at });
+        let (health, leeway) = (self.stated_health(member), Duration::ZERO);
+        self.heard.insert(member, Heard { at: now, leeway, can_vote, health, stuck_at });
         self.missed.take_if(|(missed, _)| *missed == member);
         self.acquit(member);
+    }
+
+    /// Notes that the heartbeat which was just heard is to be held for this long.
+    pub fn note_hold(&mut self, member: MemberId, hold: Duration) {
+        let leeway = hold.saturating_sub(self.timeout / 4);
+        self.heard.entry(member).and_modify(|heard| heard.leeway = leeway);
     }
 
     /// Keeps what a member that was just heard says of its health.
@@ -102,7 +111,7 @@ impl Detector {
 
     /// Whether it has missed no more than one heartbeat, and is not a suspect.
     pub fn is_answering(&self, member: MemberId, now: Instant) -> bool {
-        self.heard.get(&member).is_some_and(|heard| now - heard.at < self.timeout / 2)
+        self.heard.get(&member).is_some_and(|heard| now - heard.at < self.timeout / 2 + heard.leeway)
             && !self.suspects.contains_key(&member)
     }
 
@@ -162,7 +171,9 @@ impl Detector {
     }
 
     fn silence(&self, member: MemberId, now: Instant) -> Duration {
-        now - self.heard.get(&member).map_or(self.began, |heard| heard.at)
+        now.saturating_duration_since(
+            self.heard.get(&member).map_or(self.began, |heard| heard.at + heard.leeway),
+        )
     }
 
     /// Whether its disk has failed, or the log cannot be sent to it.
@@ -187,7 +198,8 @@ impl Detector {
         let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < doubt);
         let limit = if in_doubt { longest } else { self.timeout };
         let missed = self.missed.filter(|&(_, since)| now - since > self.timeout).map(|(member, _)| member);
-        let limit_of = |id| if self.heard.contains_key(&id) { limit } else { limit.max(doubt) };
+        // A member misses its answer only after a second hold, so its leeway counts twice.
+        let limit_of = |id| self.heard.get(&id).map_or(limit.max(doubt), |heard| limit + heard.leeway);
         members
             .iter()
             .filter(|&&id| self.silence(id, now) > limit_of(id) || missed == Some(id))

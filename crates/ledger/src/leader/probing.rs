@@ -12,13 +12,17 @@ use std::time::Instant;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use openraft::Instant as _;
+use openraft::async_runtime::WatchReceiver;
 use tokio::time::{MissedTickBehavior, interval_at, timeout};
-use transport::Peer;
+use transport::{Hangup, Peer};
 
 use super::Office;
 use crate::context::Context;
+use crate::pace::FEW_MEMBERS;
 use crate::state::Command;
 use crate::survey::reached_by;
+use crate::wire::Service;
 
 /// Members that are probed at once.
 const MOST_PROBES: usize = 64;
@@ -30,7 +34,7 @@ impl Office {
         // The heartbeats that have waited for this office are read first.
         let mut ticks = interval_at((Instant::now() + tick).into(), tick / 2);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut probes, mut probed) = (FuturesUnordered::new(), BTreeSet::new());
+        let (mut probes, mut probed, mut last_slow) = (FuturesUnordered::new(), BTreeSet::new(), None);
         let mut suspects = self.other_members(|peer| Some(peer.address) == predecessor);
         loop {
             while probed.len() < MOST_PROBES
@@ -44,20 +48,34 @@ impl Office {
                 }
             }
             tokio::select! {
-                Ok(id) = hangups.recv() => suspects.extend(self.other_members(|peer| peer.id == id)),
-                _ = ticks.tick() => suspects.extend(self.suspects_by_lateness()),
+                // Its other connections also end when they are idle.
+                Ok(Hangup { from, service }) = hangups.recv() => if service == Some(Service::Beats as u8) {
+                    suspects.extend(self.other_members(|peer| peer.id == from));
+                },
+                _ = ticks.tick() => suspects.extend(self.suspects_by_lateness(&mut last_slow)),
                 Some(peer) = probes.next() => drop(probed.remove(&peer)),
             }
         }
     }
 
-    /// None if a crowd is late, as after an election. No work would be moved for that, and each probe makes every voter dial.
-    fn suspects_by_lateness(&self) -> BTreeSet<Peer> {
-        let (all, now) = (self.other_members(|_| true), Instant::now());
-        let detector = self.detector.lock();
-        let late = BTreeSet::from_iter(all.iter().copied().filter(|peer| detector.is_late(peer.id, now)));
-        let ids = || Vec::from_iter(all.iter().map(|peer| peer.id));
-        if late.len() > MOST_PROBES && detector.are_many_late(&ids(), now) { BTreeSet::new() } else { late }
+    /// Each probe may make every voter dial. So in a large cluster only members with work are probed, and none while the delay may
+    /// be the leader's own: if a crowd is late, as after an election, or if its voters' answers were `last_slow` within a beat.
+    fn suspects_by_lateness(&self, last_slow: &mut Option<Instant>) -> BTreeSet<Peer> {
+        let (config, now) = (&self.context.config, Instant::now());
+        let acked = self.voter.raft.metrics().borrow_watched().last_quorum_acked;
+        if acked.is_none_or(|at| at.elapsed() > config.tick() * 2) {
+            *last_slow = Some(now);
+        }
+        let (state, detector) = (self.voter.record.state(), self.detector.lock());
+        let others =
+            state.members().map(|member| member.peer).filter(|it| it.address != self.context.address);
+        let mut late = BTreeSet::from_iter(others.filter(|peer| detector.is_late(peer.id, now)));
+        if state.members().len() > FEW_MEMBERS && !late.is_empty() {
+            let is_to_blame = last_slow.is_some_and(|at| now - at < config.beat())
+                || detector.are_many_late(&Vec::from_iter(state.members().map(|it| it.peer.id)), now);
+            late.retain(|peer| !is_to_blame && state.runs_of(peer.id).next().is_some());
+        }
+        late
     }
 
     pub(super) fn other_members(&self, is_wanted: impl Fn(&Peer) -> bool) -> BTreeSet<Peer> {

@@ -9,8 +9,8 @@ use super::admitting::speed_of_leader;
 use super::complaints::Complaints;
 use super::detector::Detector;
 use super::voters::Standing::{self, *};
-use super::voters::choose;
-use crate::config::longest_backoff;
+use super::voters::{avoiding, choose};
+use crate::pace::longest_backoff;
 use crate::{Member, Profile};
 
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -154,18 +154,48 @@ fn voters_are_replaced_when_they_can_be_and_never_fall_to_one() {
     assert_eq!(chosen(2, &[Sound, Leaving]), [0, 1]);
 }
 
+fn in_zone((id, zone): (u64, impl ToString)) -> Member {
+    let profile = Profile { zone: Some(zone.to_string()), ..Profile::default() };
+    Member { peer: peer(id), disk: id, profile, leaving: false }
+}
+
+#[test]
+fn full_disks_lose_their_votes_unless_a_zone_would_then_have_half() {
+    let seats = |zones: &str, full: &[u64]| {
+        let members = Vec::from_iter((0..).zip(zones.chars()).map(in_zone));
+        let nodes = BTreeMap::from_iter(members.iter().map(|member| (member.peer.address, Sound)));
+        let all = Vec::from_iter(&members);
+        let present = choose(&[peer(0).address].into(), &nodes, &all, peer(0).address);
+        let zone = |node: &SocketAddr| members[usize::from(node.port())].zone();
+        let full = full.iter().map(|&id| peer(id).address).collect();
+        let voters = avoiding(full, &present, &nodes, zone, |it| choose(&present, it, &all, peer(0).address));
+        Vec::from_iter(voters.iter().map(SocketAddr::port))
+    };
+    assert_eq!(seats("aaabc", &[3, 4]), [0, 3, 4]);
+    assert_eq!(seats("aaabc", &[4]), [0, 3, 4]);
+    let voters = seats("aaabbbc", &[3, 6]);
+    assert!(voters.len() == 5 && voters.contains(&6) && !voters.contains(&3), "{voters:?}");
+    assert_eq!(seats("abcdefg", &[3, 6]), [0, 1, 2, 4, 5]);
+}
+
+#[test]
+fn a_member_whose_heartbeat_is_held_for_longer_is_missed_later() {
+    let at = clock();
+    let mut detector = Detector::new(TIMEOUT, at(0));
+    [1, 2].into_iter().for_each(|member| detector.hear(member, true, at(0)));
+    detector.note_hold(2, Duration::from_secs(2));
+    assert_eq!([1, 2].map(|member| detector.is_late(member, at(2))), [true, false]);
+    assert_eq!([1, 2].map(|member| detector.is_answering(member, at(2))), [false, true]);
+    assert_eq!([5, 6, 7].map(|second| detector.overdue(&[1, 2], at(second))), [vec![1], vec![1], vec![1, 2]]);
+}
+
 proptest! {
     #[test]
     fn among_three_zones_none_has_half_the_voters_and_the_choice_is_final(
         zones in prop::collection::vec(prop_oneof![3 => Just(0), 2 => 0..5u8], 2..25),
         present in prop::collection::btree_set(0..25u64, 0..5),
     ) {
-        let member = |(id, zone): (u64, &u8)| {
-            let ((url, arithmetic, build), zone) = (Default::default(), Some(zone.to_string()));
-            let profile = Profile { url, threads: 1, memory: 1, small_lane: 0, arithmetic, bf16: false, zone, build };
-            Member { peer: peer(id), disk: id, profile, leaving: false }
-        };
-        let members = Vec::from_iter((0..).zip(&zones).map(member));
+        let members = Vec::from_iter((0..).zip(&zones).map(in_zone));
         let nodes = BTreeMap::from_iter(members.iter().map(|member| (member.peer.address, Sound)));
         let present = present.into_iter().chain([0]).map(|id| peer(id % zones.len() as u64).address).collect();
         let choose = |present: &_| choose(present, &nodes, &Vec::from_iter(&members), peer(0).address);

@@ -43,22 +43,34 @@ impl Office {
         }
     }
 
-    /// Whether the voters can read the commands of format 22, even if its rules are not in force yet. It is false if one says
-    /// that it cannot, and `None` if too few answer to make a quorum without the others.
+    /// Whether the voters can read the commands of format 22, even if its rules are not in force yet. It is `None` if too few
+    /// answer to make a quorum.
+    ///
+    /// A voter that cannot read an entry never follows the log again. So silence is no consent, unless that voter runs this
+    /// build, or no earlier release has ever led the cluster.
     pub(super) async fn voters_know_format_22(&self) -> Option<bool> {
-        if self.voter.record.state().format() >= 22 {
-            return Some(true);
-        }
         let (context, voters) = (&*self.context, Vec::from_iter(self.voter.record.membership().voter_ids()));
+        let is_new = {
+            let state = self.voter.record.state();
+            if state.format() >= 22 || state.has_skipped_ids() {
+                return Some(true);
+            }
+            !state.has_accounts() && state.members().len() == 0
+        };
         let ask = async |&voter: &SocketAddr| match voter == context.address {
             true => Some(true),
             false => context.can_read(voter, &Command::AdoptFormat22, context.config.tick()).await.ok(),
         };
-        let answers = Vec::from_iter(join_all(voters.iter().map(ask)).await.into_iter().flatten());
-        if answers.contains(&false) {
-            Some(false)
+        let answers = join_all(voters.iter().map(ask)).await;
+        let state = self.voter.record.state();
+        let runs_this_build =
+            |voter| state.member_at(voter).is_some_and(|it| it.profile.build == context.config.profile.build);
+        let consents =
+            |(voter, answer): (_, &Option<bool>)| answer.unwrap_or(is_new || runs_this_build(voter));
+        if voters.iter().zip(&answers).all(consents) {
+            (answers.iter().flatten().count() > voters.len() / 2).then_some(true)
         } else {
-            (answers.len() > voters.len() / 2).then_some(true)
+            Some(false)
         }
     }
 

@@ -12,6 +12,7 @@ use record::{Member, MemberId, Zone};
 use tokio::time::{sleep, timeout};
 
 use super::Office;
+use crate::pace::FEW_MEMBERS;
 use crate::wire::Service;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
@@ -25,6 +26,9 @@ const LEAST_IN_A_SPELL: u64 = 256 << 10;
 /// A voter that leaves with no successor keeps its seat until no other node has begun to leave for this long. The whole
 /// cluster may be stopping, and should then have all its voters at its next start. Three such waits fit in the 20 s of a SIGTERM.
 const LULL: Duration = Duration::from_secs(4);
+/// While a large cluster grows, sound voters keep their seats for up to this many failure timeouts. Every member dials each new
+/// voter, and the best places for the votes change with each join.
+const SPREADING_DEFERRED_FOR: u32 = 30;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
@@ -84,11 +88,13 @@ fn needed_for_a_change(present: &BTreeSet<SocketAddr>, wanted: &BTreeSet<SocketA
     if wanted.len() == 3 && !wanted.is_subset(present) { 3 } else { wanted.len() / 2 + 1 }
 }
 
-/// Has `choose` pass over as many of the nodes with `full` disks as costs no seat. Those that vote are passed over last.
-fn avoiding(
+/// Has `choose` pass over as many of the nodes with `full` disks as costs no seat, and gives no zone half the votes.
+/// Those that vote are passed over last.
+pub fn avoiding<'a>(
     mut full: Vec<SocketAddr>,
     present: &BTreeSet<SocketAddr>,
     nodes: &BTreeMap<SocketAddr, Standing>,
+    zone: impl Fn(&SocketAddr) -> Zone<'a>,
     choose: impl Fn(&BTreeMap<SocketAddr, Standing>) -> BTreeSet<SocketAddr>,
 ) -> BTreeSet<SocketAddr> {
     let among_all = choose(nodes);
@@ -97,12 +103,29 @@ fn avoiding(
         return among_all;
     }
     full.sort_by_key(|node| present.contains(node));
-    full.truncate(
-        nodes.values().filter(|&&it| it == Standing::Sound).count().saturating_sub(among_all.len()),
-    );
-    let mut others = nodes.clone();
-    others.extend(full.into_iter().map(|node| (node, Standing::Leaving)));
-    Some(choose(&others)).filter(|chosen| chosen.len() == among_all.len()).unwrap_or(among_all)
+    let sound = Vec::from_iter(nodes.iter().filter(|it| *it.1 == Standing::Sound).map(|it| it.0));
+    let spare_in_cluster = full.iter().copied().take(sound.len().saturating_sub(among_all.len())).collect();
+    let (mut left, seats) = (sound.into_iter().map(&zone).counts(), among_all.iter().map(&zone).counts());
+    let mut spare_in_zone = full;
+    spare_in_zone.retain(|node| {
+        let left = left.entry(zone(node)).or_default();
+        let is_spare = *left > seats.get(&zone(node)).copied().unwrap_or(0);
+        *left -= usize::from(is_spare);
+        is_spare
+    });
+    let without = |passed_over: Vec<SocketAddr>| {
+        let mut others = nodes.clone();
+        others.extend(passed_over.into_iter().map(|node| (node, Standing::Leaving)));
+        choose(&others)
+    };
+    // A zone with half the votes could stop the cluster, and one with most could alone have what is saved.
+    let outlives_any_zone = |voters: &BTreeSet<SocketAddr>| {
+        voters.iter().map(&zone).counts().into_values().all(|seats| 2 * seats < voters.len())
+    };
+    let is_as_good = |chosen: &BTreeSet<SocketAddr>| {
+        chosen.len() == among_all.len() && (outlives_any_zone(chosen) || !outlives_any_zone(&among_all))
+    };
+    [spare_in_cluster, spare_in_zone].into_iter().map(without).find(is_as_good).unwrap_or(among_all)
 }
 
 impl Office {
@@ -111,6 +134,8 @@ impl Office {
         let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut leaving: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let (mut stayed, mut has_failed) = (0, false);
+        // When the present spell of growth began, and when it last went on.
+        let mut growth: Option<(Instant, Instant)> = None;
         loop {
             sleep(config.tick()).await;
             self.benched.lock().retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
@@ -122,6 +147,10 @@ impl Office {
             // A node without a vote may be gone before it is seen to leave, so those that stay are counted.
             let staying =
                 nodes.values().filter(|it| matches!(it, Standing::Sound | Standing::Doubtful)).count();
+            growth.take_if(|(_, last)| last.elapsed() > config.failure_timeout);
+            if staying > stayed.max(FEW_MEMBERS) {
+                growth = Some((growth.map_or_else(Instant::now, |(began, _)| began), Instant::now()));
+            }
             if std::mem::replace(&mut stayed, staying) > staying {
                 leaving.clear();
             }
@@ -146,6 +175,13 @@ impl Office {
                 }
                 continue;
             } else if wanted.len() < present.len() && leaving.values().any(|since| since.elapsed() < LULL) {
+                continue;
+            } else if wanted.len() == present.len()
+                && present.iter().all(|voter| matches!(nodes[voter], Standing::Sound | Standing::Doubtful))
+                && growth.is_some_and(|(began, _)| {
+                    began.elapsed() < config.failure_timeout * SPREADING_DEFERRED_FOR
+                })
+            {
                 continue;
             }
             // Another node may learn faster. But if that one is slow too, so may all be.
@@ -217,7 +253,8 @@ impl Office {
         let members = Vec::from_iter(state.members());
         let is_full = |member: &&&Member| self.detector.lock().health(member.peer.id).is_full;
         let full = members.iter().filter(is_full).map(|member| member.peer.address).collect();
-        avoiding(full, present, nodes, |nodes| choose(present, nodes, &members, self.context.address))
+        let zone = |node: &SocketAddr| state.member_at(node).map_or(Zone::Host(node.ip()), Member::zone);
+        avoiding(full, present, nodes, zone, |nodes| choose(present, nodes, &members, self.context.address))
     }
 
     fn standings(&self, voters: &BTreeSet<SocketAddr>) -> BTreeMap<SocketAddr, Standing> {

@@ -174,6 +174,7 @@ async fn a_voter_relays_few_overdue_heartbeats_and_answers_them_all_once_it_is_e
         can_vote: false,
         health: Health::default(),
         complaints: Vec::new(),
+        hold: None,
     };
     let call = Call { request: Request::Beat(beat), relay_to: voters.iter().map(|it| it.address).collect() };
     member.step(Event::Committed(&voters[1].directory.borrow().clone()));

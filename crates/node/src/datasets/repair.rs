@@ -124,7 +124,9 @@ impl Datasets {
         while let Ok(me) = assignments.wait_for(|now| now.me.is_some()).await.map(|now| now.me) {
             if self.declare_spares().await.is_ok() {
                 self.repairs.has_declared.send_replace(true);
-                drop(timeout(rest, assignments.wait_for(|now| now.me != me)).await);
+                drop(
+                    timeout(self.ledger.between_chores(rest), assignments.wait_for(|now| now.me != me)).await,
+                );
             } else {
                 sleep(GLANCE).await;
             }

@@ -29,7 +29,7 @@ impl Datasets {
         let rounds = async {
             let mut rest = least_rest;
             loop {
-                sleep(rest).await;
+                sleep(rest.max(self.ledger.between_chores(least_rest))).await;
                 let started = Instant::now();
                 self.scrub(|_| true, STEP_PAUSE).await;
                 rest = least_rest.max(REST_FACTOR * started.elapsed());

@@ -11,7 +11,7 @@ use serde::Deserialize;
 
 use super::app::App;
 use super::errors::{Reply, not_found};
-use super::extract::{Bearer, Key, Path, Query, operator, require_operator};
+use super::extract::{Bearer, Key, Path, Query, require_operator};
 use super::fits;
 use crate::inquiries::Usage;
 
@@ -37,7 +37,7 @@ pub async fn ready(app: App) -> Reply<Ready> {
     let me = app.ledger.assignments().borrow().me.ok_or_else(not_ready)?;
     let status = async {
         app.ledger.ready().await;
-        app.ledger.status(&operator()).await
+        app.ledger.overview().await
     };
     let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
     // Whoever restarts nodes in turn takes this as the sign that the next may go.
@@ -69,7 +69,7 @@ pub async fn ready(app: App) -> Reply<Ready> {
              while a file has one copy; make room, or add a node that has some"
         )));
     }
-    Ok(Json(Ready { nodes: status.members.len() as u64, voters: status.voters.len() as u64 }))
+    Ok(Json(Ready { nodes: status.members as u64, voters: status.voters.len() as u64 }))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

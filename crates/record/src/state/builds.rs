@@ -6,7 +6,7 @@
 use itertools::Itertools;
 
 use super::State;
-use super::formats::OLDEST;
+use super::formats::OLDEST_FORMAT;
 
 impl State {
     pub(super) fn adopt_format_19(&mut self) {
@@ -48,7 +48,7 @@ impl State {
             (19, self.has_format_19),
             (18, self.keeps_every_file),
         ];
-        adopted.into_iter().find(|&(_, is_adopted)| is_adopted).map_or(OLDEST, |(format, _)| format)
+        adopted.into_iter().find(|&(_, is_adopted)| is_adopted).map_or(OLDEST_FORMAT, |(format, _)| format)
     }
 
     /// The build that most of the members' threads run.

@@ -276,4 +276,12 @@ pub enum Reply {
     Peers(Vec<transport::Peer>),
     Count(u64),
     Standing(Standing),
+    /// The answer to a heartbeat, once the rules of format 24 are in force.
+    Heard {
+        /// How many there are. Each member paces its calls by that.
+        members: usize,
+        /// As [`Self::Assignments`], if they have changed.
+        assignments: Option<(u64, Assignments)>,
+    },
+    Overview(Overview),
 }

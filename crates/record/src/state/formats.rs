@@ -6,7 +6,7 @@
 use super::{Command, Order, Query};
 
 /// The earliest format whose nodes work beside those of later ones.
-pub(super) const OLDEST: u32 = 16;
+pub const OLDEST_FORMAT: u32 = 16;
 
 impl Command {
     /// The command that puts the rules of this `format` in force, if it has any that are new. Only a release of that format
@@ -66,7 +66,7 @@ impl Command {
             | Self::RepairAnyLosses
             | Self::Lose(_)
             | Self::Copy(_)
-            | Self::LapseUpload { .. } => OLDEST,
+            | Self::LapseUpload { .. } => OLDEST_FORMAT,
         }
     }
 }
@@ -96,15 +96,16 @@ impl Order {
             | Self::OpenUpload(_)
             | Self::RecordPart(..)
             | Self::FinishUpload(..)
-            | Self::CancelUpload(_) => OLDEST,
+            | Self::CancelUpload(_) => OLDEST_FORMAT,
         }
     }
 }
 
 impl Query {
-    /// A leader of an earlier format leaves the query unanswered.
+    /// A leader of an earlier format cannot read the query.
     pub fn least_format(&self) -> u32 {
         match self {
+            Self::Overview => 24,
             Self::Standing(_) => 22,
             Self::CutOffUploads | Self::IsLent(_) | Self::LaterFetches { .. } => 19,
             Self::Parts(..)
@@ -139,7 +140,7 @@ impl Query {
             | Self::Surplus(_)
             | Self::Uploads(_)
             | Self::UploadAsAWhole(..)
-            | Self::PartTargets(..) => OLDEST,
+            | Self::PartTargets(..) => OLDEST_FORMAT,
         }
     }
 }

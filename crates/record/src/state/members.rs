@@ -26,7 +26,7 @@ pub struct Enrolled {
 }
 
 impl State {
-    pub fn members(&self) -> impl Iterator<Item = &Member> {
+    pub fn members(&self) -> impl ExactSizeIterator<Item = &Member> {
         self.members.values().map(|enrolled| &enrolled.member)
     }
 

@@ -53,6 +53,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::command::{Command, Key, Order, Reply};
 pub use self::forgetting::Remains;
+pub use self::formats::OLDEST_FORMAT;
 pub use self::keys::{KeyPages, Lookup};
 pub use self::needs::Need;
 pub use self::query::Query;

@@ -53,6 +53,11 @@ fn beyond(next: u64, to: u64) -> u64 {
 }
 
 impl State {
+    /// Whether any leader has [skipped the ids](super::Command::SkipIds). No earlier release than format 22 can follow the log then.
+    pub fn has_skipped_ids(&self) -> bool {
+        self.marks != Default::default()
+    }
+
     /// Goes on numbering from this reading of the `clock`, which is beyond any id that a lost history can have reached.
     pub(super) fn skip_ids(&mut self, clock: u64) {
         self.last_fit = beyond(self.last_fit + 1, clock) - 1;

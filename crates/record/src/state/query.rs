@@ -116,6 +116,7 @@ pub enum Query {
     },
     /// How far the history has come, and whether it has passed this earlier mark.
     Standing(Option<u64>),
+    Overview,
 }
 
 impl Query {
@@ -241,6 +242,10 @@ impl State {
             Query::Quotas(caller) => Reply::Quotas(self.show_quotas(caller)),
             Query::MayUpload(caller, hash, size) => {
                 self.check_upload(caller, hash, *size).map(|()| Reply::Done)?
+            }
+            Query::Overview => {
+                let fits = self.runs.values().map(|run| run.place.0);
+                Reply::Overview(Overview::of(self.members(), self.voters.iter().copied().collect(), fits))
             }
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })

@@ -29,6 +29,8 @@ pub struct Conditions {
     pub closed: BTreeSet<IpAddr>,
     /// Links that take up to this long.
     pub slow: BTreeMap<(IpAddr, IpAddr), Duration>,
+    /// The segments that a machine can take in a second, as if they took all its processor time. The others wait their turns.
+    pub capacity: Option<f64>,
 }
 
 #[derive(Default)]
@@ -38,6 +40,9 @@ struct Network {
     listeners: BTreeMap<SocketAddr, mpsc::UnboundedSender<TcpStream>>,
     /// The pipes that have something under way.
     busy: Vec<Arc<Mutex<Pipe>>>,
+    /// How many segments were sent to each machine.
+    sent_to: BTreeMap<IpAddr, u64>,
+    last_delivery: Option<Instant>,
 }
 
 static NETWORK: LazyLock<Mutex<Network>> = LazyLock::new(Mutex::default);
@@ -60,14 +65,27 @@ pub fn is_running_a_machine() -> bool {
     NETWORK.lock().here.is_some()
 }
 
+/// How many segments were sent to each machine since the last call.
+pub fn take_segment_counts() -> BTreeMap<IpAddr, u64> {
+    std::mem::take(&mut NETWORK.lock().sent_to)
+}
+
 /// Delivers all that is due.
 pub fn deliver() {
     let (now, conditions) = (Instant::now(), conditions());
-    NETWORK.lock().busy.retain(|pipe| {
+    let mut network = NETWORK.lock();
+    let spell = network.last_delivery.replace(now).map_or(Duration::ZERO, |last| now - last);
+    let most =
+        conditions.capacity.map_or(usize::MAX, |capacity| (capacity * spell.as_secs_f64()).ceil() as usize);
+    let mut taken = BTreeMap::<IpAddr, usize>::new();
+    network.busy.retain(|pipe| {
         let mut pipe = pipe.lock();
-        while conditions.carries(pipe.link)
+        let taken = taken.entry(pipe.link.1).or_default();
+        while *taken < most
+            && conditions.carries(pipe.link)
             && let Some((_, segment)) = pipe.under_way.pop_front_if(|(due, _)| *due <= now)
         {
+            *taken += 1;
             pipe.arrived.push_back(segment);
             pipe.reader.take().into_iter().for_each(Waker::wake);
         }
@@ -141,6 +159,7 @@ impl TcpStream {
 
     fn send(&self, segment: Bytes) {
         let mut pipe = self.outgoing.lock();
+        *NETWORK.lock().sent_to.entry(pipe.link.1).or_default() += 1;
         if pipe.under_way.is_empty() {
             NETWORK.lock().busy.push(self.outgoing.clone());
         }

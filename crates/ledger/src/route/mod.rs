@@ -1,31 +1,28 @@
 //! Getting a request to the leader, wherever that is.
+//!
+//! While a member's [heartbeat](search) is overdue, it alone looks for the leader, and the other requests wait for it.
+
+mod search;
+mod touch;
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU32;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use record::admission::BAD_LINK;
-use record::state::{Outcome, Ticket};
+use record::state::{OLDEST_FORMAT, Outcome, Ticket};
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::context::Context;
-use crate::wire::{Answer, Beat, Call, Request};
+use crate::wire::{Answer, Call, Request};
 use crate::{Error, seat};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
-/// Some networks forget a path after half a minute, and are then slow to find it again.
-const IN_TOUCH_EVERY: Duration = Duration::from_secs(20);
-/// A slow link is timed this many times, and this far apart, before it counts as bad.
-const LASTING_TIMES: usize = 4;
-const TIMED_AGAIN_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Router {
     context: Arc<Context>,
@@ -33,8 +30,10 @@ pub struct Router {
     /// The node that last settled a request. When it changes, calls waiting on any other are given up.
     proven: watch::Sender<Option<SocketAddr>>,
     writes: Mutex<Writes>,
-    /// When it last [canvassed](Self::canvass), and may again. An outage can outlast many heartbeats.
-    canvassed: Mutex<Option<(Instant, Instant)>>,
+    /// Whether the heartbeat is looking for the leader.
+    is_searching: watch::Sender<bool>,
+    /// The heartbeats that were sent since the last that was answered.
+    unanswered_beats: AtomicU32,
 }
 
 /// This node's writes, as their [tickets](Ticket) number them.
@@ -76,7 +75,7 @@ struct Guess {
     /// Whether the target is only another node's word. Its own hint is then not followed: hints can form a ring.
     hearsay: bool,
     turn: usize,
-    /// Nodes that did not answer. A leader among them is called through another voter.
+    /// Nodes that could not be called. A leader among them is called through another voter.
     shunned: BTreeSet<SocketAddr>,
     /// Why another node said it was kept at the gate, and when.
     held_up: Option<(Error, Instant)>,
@@ -87,10 +86,12 @@ impl Router {
         let writes = Mutex::new(Writes { sender: rand::random(), next: 0, open: BTreeSet::new() });
         Self {
             context,
-            guess: Mutex::default(),
+            // Nodes that start together begin with different seeds.
+            guess: Mutex::new(Guess { turn: rand::random::<u16>().into(), ..Guess::default() }),
             proven: watch::Sender::default(),
             writes,
-            canvassed: Mutex::default(),
+            is_searching: watch::Sender::new(true),
+            unanswered_beats: AtomicU32::default(),
         }
     }
 
@@ -109,24 +110,11 @@ impl Router {
             Request::Read { hold, .. } => *hold + config.beat() * 2,
             Request::Write { .. } => config.beat() * 3,
         };
-        // A leader of format 17 cannot read a heartbeat that tells of a full disk. While there may be one, only the first
-        // try tells of it.
-        let (mut candid, mut is_first) = (None, true);
-        if let Request::Beat(beat) = &mut request
-            && beat.health.is_full
-        {
-            candid = Some(Request::Beat(beat.clone()));
-            beat.health.is_full = false;
-        }
-        let is_past_format_17 = || {
-            let voter = self.context.voter.borrow().clone();
-            voter.is_some_and(|voter| voter.record.state().format() > 17)
-        };
         let tries = async {
             loop {
+                self.until_search_ends().await;
                 let mut proven = self.proven.subscribe();
-                let candid = candid.as_ref().filter(|_| std::mem::take(&mut is_first) || is_past_format_17());
-                match self.try_once(candid.unwrap_or(&request), each_try).await {
+                match self.try_once(&request, each_try).await {
                     Some(Err(Error::Unavailable)) | None => {}
                     Some(outcome) => return outcome,
                 }
@@ -142,14 +130,7 @@ impl Router {
                 pause = longest_pause.min(pause * 2);
             }
         };
-        // A join can wait, so a slow leader is spared its copies.
-        let is_at_stake = matches!(request, Request::Beat(Beat { version: Some(_), .. }));
-        let bounded = timeout(config.call_timeout.max(each_try), async {
-            tokio::select! {
-                outcome = tries => outcome,
-                outcome = self.canvass(&request, each_try), if is_at_stake => outcome,
-            }
-        });
+        let bounded = timeout(config.call_timeout.max(each_try), tries);
         if let Some(Ok(outcome)) = self.context.stop.run_until_cancelled(bounded).await {
             return outcome;
         }
@@ -159,48 +140,21 @@ impl Router {
         Err(self.outage())
     }
 
-    /// Tries the silent nodes again, on the side, so that no heartbeat is staked on a link that is still cut.
-    pub async fn keep_retrying_the_silent(&self) {
-        loop {
-            sleep(self.context.config.failure_timeout).await;
-            let (shunned, contacts) = (self.guess.lock().shunned.clone(), self.context.contacts());
-            for node in shunned {
-                if !contacts.contains(&node) || !self.context.ping(node).await.is_err_and(|e| is_silence(&e))
-                {
-                    self.guess.lock().shunned.remove(&node);
-                }
-            }
+    /// Voters are few, and may be the first to know the leader, so they do not wait.
+    async fn until_search_ends(&self) {
+        let (mut is_searching, mut directory) =
+            (self.is_searching.subscribe(), self.context.directory.subscribe());
+        tokio::select! {
+            biased;
+            _ = is_searching.wait_for(|is_searching| !is_searching) => {}
+            _ = directory.wait_for(|directory| directory.voters.contains(&self.context.address)) => {}
         }
     }
 
-    /// Keeps a connection to every voter, or the whole cluster would have to make them when the leader fails.
-    /// Also times this node's link, and learns how large the cluster is.
-    pub async fn keep_in_touch(&self) {
-        let mut latest = [None; LASTING_TIMES];
-        loop {
-            // A link that has just turned slow is timed again soon.
-            let is_slow = |time: &Option<Duration>| time.is_some_and(|time| time > BAD_LINK);
-            let is_in_doubt = is_slow(&latest[0]) && !latest.iter().all(is_slow);
-            let pause = if is_in_doubt { TIMED_AGAIN_AFTER } else { IN_TOUCH_EVERY };
-            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            let mut voters = self.context.directory.borrow().voters.clone();
-            voters.retain(|&voter| voter != self.context.address);
-            let round_trip = async |voter| {
-                // The first may have to open the connection.
-                let callers = self.context.count_callers(voter).await.ok()?;
-                let sent = Instant::now();
-                Some((callers, self.context.ping(voter).await.ok().map(|()| sent.elapsed())))
-            };
-            let answers =
-                Vec::from_iter(join_all(voters.into_iter().map(round_trip)).await.into_iter().flatten());
-            if let Some(callers) = answers.iter().map(|it| it.0).max() {
-                self.context.crowd.store(callers, Relaxed);
-            }
-            latest.rotate_right(1);
-            latest[0] = answers.iter().filter_map(|it| it.1).min();
-            let mut health = self.context.health.lock();
-            (health.round_trip, health.lasting_round_trip) = (latest[0], latest.into_iter().min().flatten());
-        }
+    /// For a node that sends no more heartbeats. Each request then looks for the leader by itself.
+    pub fn end_search(&self) {
+        self.is_searching.send_if_modified(std::mem::take);
+        self.unanswered_beats.store(0, Relaxed);
     }
 
     /// Why no leader answers, as far as this node knows.
@@ -256,11 +210,20 @@ impl Router {
                 self.guess.lock().held_up = Some((why, Instant::now()));
                 self.retarget(target, None);
             }
-            Err(error) if is_silence(&error) => {
-                self.guess.lock().shunned.insert(target);
+            // The leader, or the voter that relays to it, is of an earlier release.
+            Err(transport::Error::Unread)
+                if before == Some(target) && request.least_format() > OLDEST_FORMAT =>
+            {
+                return Some(Err(Error::UpgradeAwaited));
+            }
+            Err(error) => {
+                let mut guess = self.guess.lock();
+                if calls_for_a_relay(&error, guess.hearsay && guess.target == Some(target)) {
+                    guess.shunned.insert(target);
+                }
+                drop(guess);
                 self.retarget(target, None);
             }
-            Err(_) => self.retarget(target, None),
         }
         None
     }
@@ -276,51 +239,6 @@ impl Router {
             guess.turn += 1;
         }
         Some((guess.target?, guess.shunned.iter().copied().collect()))
-    }
-
-    /// Sends an overdue heartbeat through every voter at once, about once a beat, until one brings back an answer.
-    ///
-    /// It runs beside the search for the leader, and by the clock, because that search may meet one silent
-    /// voter after another. To name the leader is not enough: a voter may be cut off from it too.
-    async fn canvass(&self, request: &Request, limit: Duration) -> Outcome {
-        let beat = self.context.config.beat();
-        let ask = async |voter, call: Call| {
-            let once = || self.context.call(voter, request.service(), &call, limit);
-            match once().await {
-                // A link that has just healed loses its old connection, and what was sent on it.
-                Err(transport::Error::Lost) => (voter, once().await),
-                answer => (voter, answer),
-            }
-        };
-        let answered = self.context.last_beat.lock().map_or_else(Instant::now, Instant::from);
-        let in_this_outage = self.canvassed.lock().filter(|&(last, _)| last > answered);
-        let mut due = in_this_outage.map_or(answered + beat * 3 / 2, |(_, next)| next);
-        let mut answers = FuturesUnordered::new();
-        loop {
-            tokio::select! {
-                () = sleep_until(due) => {
-                    due = Instant::now() + beat + self.context.backoff().mul_f64(rand::random_range(1.0..2.0));
-                    *self.canvassed.lock() = Some((Instant::now(), due));
-                    let voters = self.context.directory.borrow().voters.clone();
-                    let call = Call { request: request.clone(), relay_to: voters.clone() };
-                    let others = voters.into_iter().filter(|&voter| voter != self.context.address);
-                    answers.extend(others.map(|voter| ask(voter, call.clone())));
-                }
-                Some((voter, answer)) = answers.next() => if let Ok(Answer::Settled(outcome)) = answer {
-                    self.go_through(voter);
-                    return *outcome;
-                }
-            }
-        }
-    }
-
-    /// Turns from the target, which has been overtaken, to a voter that has shown that it reaches the leader.
-    fn go_through(&self, voter: SocketAddr) {
-        let mut guess = self.guess.lock();
-        let overtaken = guess.target.replace(voter);
-        guess.shunned.extend(overtaken);
-        drop(guess);
-        self.prove(voter);
     }
 
     fn prove(&self, target: SocketAddr) {
@@ -343,8 +261,14 @@ impl Router {
     }
 }
 
-/// A refusal is not silence: it means that nothing listens there, which a relay would not cure.
-fn is_silence(error: &transport::Error) -> bool {
-    use transport::Error::{TimedOut, Unreachable};
-    matches!(error, TimedOut | Unreachable(_)) && *error != Unreachable(ErrorKind::ConnectionRefused)
+/// Whether a node whose call failed so is to be called through another. A refused connection mostly means that nothing listens
+/// there. But if a voter has named it as the leader, it may be a firewall's.
+fn calls_for_a_relay(error: &transport::Error, is_named_as_leader: bool) -> bool {
+    match error {
+        transport::Error::Unreachable(ErrorKind::ConnectionRefused) | transport::Error::Lost => {
+            is_named_as_leader
+        }
+        transport::Error::Unreachable(_) | transport::Error::TimedOut => true,
+        _ => false,
+    }
 }
