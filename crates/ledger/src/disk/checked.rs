@@ -13,6 +13,7 @@ use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use twox_hash::XxHash3_64;
 
+use super::cache::uncache;
 use super::pulse::Pulse;
 use super::reserve::may_shorten;
 
@@ -33,8 +34,12 @@ pub struct CheckedFile {
 }
 
 impl CheckedFile {
+    /// Opens the file as the disk has it. A sync may have failed since it was last opened, even in another process.
     pub fn open(path: &Path, pulse: Pulse) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        // Whether this succeeds or fails, no page is left waiting to be written, so all can be dropped.
+        drop(pulse.during(|| file.sync_data()));
+        pulse.during(|| uncache(&file, None));
         Self::new(file, pulse)
     }
 

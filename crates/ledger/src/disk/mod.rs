@@ -3,6 +3,7 @@
 
 pub mod archive;
 pub mod aside;
+pub mod cache;
 mod checked;
 pub mod draft;
 pub mod folder;
@@ -11,6 +12,7 @@ mod log;
 pub mod machine;
 pub mod origin;
 pub mod pulse;
+mod reading;
 pub mod receipt;
 pub mod reserve;
 pub mod revocations;

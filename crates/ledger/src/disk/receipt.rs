@@ -50,18 +50,22 @@ impl Receipt {
         file.read_to_end(&mut bytes)?;
         if Self::parse(&bytes).is_none_or(|kept| kept.lineage != self.lineage || kept.last < self.last) {
             let body = encode(self);
-            let bytes = [&XxHash3_64::oneshot(&body).to_le_bytes()[..], &body].concat();
-            file.write_all_at(&bytes, 0)?;
-            file.set_len(bytes.len() as u64)?;
+            bytes = [&XxHash3_64::oneshot(&body).to_le_bytes()[..], &body].concat();
         }
+        // Even the same bytes are written again, since they may be [only in the cache](super::cache).
+        file.write_all_at(&bytes, 0)?;
+        file.set_len(bytes.len() as u64)?;
         file.sync_data()
     }
 
     /// Removes the file for good. Blocks.
     pub fn void(path: &Path) -> io::Result<()> {
-        match fs::remove_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| File::open(path.with_file_name("."))?.sync_all()),
-        }
+        let unless_absent = |error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => Ok(()),
+            _ => Err(error),
+        };
+        fs::remove_file(path).or_else(unless_absent)?;
+        // An earlier try may have removed it, and failed to sync that.
+        File::open(path.with_file_name(".")).and_then(|folder| folder.sync_all()).or_else(unless_absent)
     }
 }

@@ -1,6 +1,6 @@
 //! Reading pages of old results for callers, in bounded memory.
 //!
-//! A read waits for the store's next sync, so many wait at once, while their pages are still packed. A caller that
+//! A read waits for the disk, so many wait at once, while their pages are still packed. A caller that
 //! times out asks again, and nobody tells the leader. So each wait for a turn is short: a longer queue would hold only
 //! requests whose callers have gone (`journal/bugs/swamped-readers.md`).
 

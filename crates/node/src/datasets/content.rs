@@ -36,6 +36,8 @@ struct Parts {
     short: Short,
     /// For `in_memory`, if that is there only because the disk is full.
     reservation: Option<Reservation>,
+    /// `file` has been offered a lasting name.
+    was_linked: AtomicBool,
     /// A reading has failed, or has found another hash.
     damaged: AtomicBool,
     /// For each chunk, a short hash of all up to its end, from the first reading that got so far. A parser that stops at
@@ -196,9 +198,12 @@ impl Verified {
     }
 
     /// Gives a draft's file this name, if the system can. That spares the disk a second copy.
+    ///
+    /// It works only once. If that sync fails, a later one would succeed without writing the same pages.
     pub fn link(&self, path: &Path) -> io::Result<File> {
         let parts = self.content.0.read();
-        let file = parts.file.as_ref().filter(|_| parts.in_memory.is_empty());
+        let is_first = !parts.was_linked.swap(true, Ordering::Relaxed);
+        let file = parts.file.as_ref().filter(|_| is_first && parts.in_memory.is_empty());
         file.ok_or(io::ErrorKind::Unsupported)?.link(path)?;
         File::open(path)
     }
@@ -315,6 +320,17 @@ mod tests {
         drafts.iter_mut().for_each(|it| it.append(&vec![1; 1 << 20]).unwrap());
         assert!(check_room(&std::env::temp_dir(), 1 << 60).is_err());
         assert_eq!(drafts.map(|it| it.content().size()), [1 << 20, 0]);
+    }
+
+    #[test]
+    fn a_draft_is_not_linked_again_after_a_save_has_failed() {
+        let folder = tempfile::tempdir().unwrap();
+        let (named, path) = (tempfile::NamedTempFile::new_in(&folder).unwrap(), folder.path().join("saved"));
+        let file = Verified::of(b"");
+        file.content.0.write().file = Some(Backing::Temporary(named.into_temp_path()));
+        file.link(&path).unwrap();
+        std::fs::remove_file(&path).unwrap();
+        assert!(file.link(&path).is_err());
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledger::Digest;
+use ledger::{Digest, uncache};
 use parking_lot::Mutex;
 
 use super::ailments::Ailments;
@@ -263,13 +263,6 @@ impl Disk {
 fn is_draft(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == UNFINISHED)
         && path.file_prefix().is_some_and(|name| blake3::Hash::from_hex(name.as_encoded_bytes()).is_ok())
-}
-
-/// Drops the first `bytes` of a file, or all of it, from the system's cache. A reading then shows what the disk holds.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn uncache(file: &File, bytes: Option<NonZero<u64>>) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(file, 0, bytes, rustix::fs::Advice::DontNeed);
 }
 
 #[cfg(test)]
