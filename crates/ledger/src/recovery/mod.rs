@@ -4,11 +4,16 @@
 //! But a survivor with results that the recovery lacks *refuses* it, and says so in every [`Greeting`]. If the recovery
 //! has had no leader yet, that *objection* *blocks* it, so that the operator can recover from the longer log and lose nothing.
 //!
+//! An objection or a refusal takes effect at once. The operator is told of it only when its [writes](Recovery::writes) are
+//! on the disk, since the advice is to stop the nodes.
+//!
 //! An objection never lapses with time, since its node may only be restarting or cut off. What other nodes overhear of it
 //! is a lease. See `journal/decisions/recovery-as-a-function.md`.
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -18,11 +23,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::directory::{Directory, Lineage};
-use crate::disk::store::{Contents, Objection, Objectors};
+use crate::disk::store::{Contents, Objection, Objectors, Write};
 use crate::raft::{Entry, LogId};
 
 const UNREAD: &str = "it cannot read this recovery, and may have results that the recovery lacks; upgrade it and start it \
     or, if it is gone for good, stop the recovered node and run `cholla recover` on it again";
+
+const UNSAVED: &str = "one of the two has results that the other lacks, and this node's disk has yet to take note of that; \
+    keep both running, and mend that disk if this lasts";
 
 /// Goes before every call and every answer.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +68,8 @@ pub enum Event<'a> {
         stored: &'a Directory,
         is_first: bool,
     },
+    /// The [writes](Recovery::writes) that came with this are synced.
+    Saved(Dissent),
     /// This node has committed an entry as the leader.
     Committed(&'a Directory),
     Call(&'a Greeting),
@@ -69,12 +79,21 @@ pub enum Event<'a> {
     Unread(SocketAddr),
 }
 
+/// What a node must still know of a disputed recovery after a restart.
+#[derive(Default, Clone, PartialEq)]
+pub struct Dissent {
+    pub refused: Option<Lineage>,
+    pub objectors: Objectors,
+}
+
 #[derive(Default, Clone)]
 pub struct Recovery {
     /// The recovery that this node refuses.
     pub refused: Option<Directory>,
     /// The nodes that block this node's own recovery.
     pub objectors: Objectors,
+    /// As much of those two as is on the disk.
+    pub saved: Dissent,
     /// A recovery that another node was heard to block, and until when that holds.
     contested: Option<(Lineage, Instant)>,
     /// A recovery whose own node was heard to be blocked, and until when that holds.
@@ -94,7 +113,11 @@ impl Recovery {
                 if let Some(file) = node.file.filter(|_| is_first && stored.lineage == ours.lineage) {
                     self.objectors.extend(&file.objectors);
                 }
+                let dissent =
+                    |file: &Contents| Dissent { refused: file.refused, objectors: file.objectors.clone() };
+                self.saved = node.file.map(dissent).unwrap_or_default();
             }
+            Event::Saved(dissent) => self.saved = dissent,
             Event::Committed(directory) => self.adopt(ours, directory),
             Event::Call(theirs) => self.meet(ours, node, theirs, now),
             Event::Answer(dialled, theirs) => {
@@ -106,6 +129,29 @@ impl Recovery {
             }
             Event::Unread(_) => {}
         }
+    }
+
+    /// What the steps so far have left to be written to the `file`, and what will then be saved.
+    pub fn writes(&self, ours: &Directory, file: &Contents) -> (Vec<Write>, Dissent) {
+        let (mut writes, refused) = (Vec::new(), self.refused_lineage().max(file.refused));
+        if file.objectors != self.objectors {
+            writes.push(Write::Objectors(self.objectors.clone()));
+        }
+        writes.extend(refused.filter(|_| refused != file.refused).map(Write::Refused));
+        // A refusal may rest on what the node has witnessed, so that goes with it.
+        let kept = &file.directory;
+        let is_first = kept.lineage.is_none() && ours.lineage.is_some();
+        let is_later =
+            kept.as_of < ours.as_of || (kept.witnessed < ours.witnessed && file.last_log_id().is_some());
+        if is_first || (kept.lineage == ours.lineage && is_later) {
+            writes.push(Write::Directory(ours.clone()));
+        }
+        (writes, Dissent { refused, objectors: self.objectors.clone() })
+    }
+
+    /// What should be on the disk.
+    pub fn dissent(&self) -> Dissent {
+        Dissent { refused: self.refused_lineage(), objectors: self.objectors.clone() }
     }
 
     fn adopt(&mut self, ours: &mut Directory, theirs: &Directory) {
@@ -173,7 +219,7 @@ impl Recovery {
     pub fn greeting(&self, ours: &Directory, node: &Node, caller: Option<&Greeting>) -> Greeting {
         let has_led =
             |recovery: &Lineage| node.log_end().is_none_or(|last| last.index != recovery.first_index());
-        let blocked = self.longest_log().and(node.file).and_then(|file| file.directory.lineage);
+        let blocked = longest_log(&self.objectors).and(node.file).and_then(|file| file.directory.lineage);
         let is_blocked =
             |caller: &&Greeting| caller.refused.is_some() && caller.refused == caller.directory.lineage;
         Greeting {
@@ -199,20 +245,17 @@ impl Recovery {
             .then(|| Directory { lineage: Some(own.replacing(rival)), ..ours.clone() })
     }
 
-    /// The objector to recover from. The next recovery starts without these objections, so it must keep what all of them have.
-    fn longest_log(&self) -> Option<SocketAddr> {
-        let end = |(&node, objection): (&SocketAddr, &Objection)| match *objection {
-            Objection::LongerLog(last) => Some((last, node)),
-            Objection::Unread => None,
-        };
-        self.objectors.iter().filter_map(end).max().map(|(_, node)| node)
-    }
-
     /// Why no leader answers the node at `me`, which would `otherwise` give that reason.
     pub fn outage(&self, me: SocketAddr, ours: Option<Lineage>, otherwise: Error) -> Error {
+        let longest = longest_log(&self.objectors);
+        let unsaved = self.objectors.keys().copied().find(|node| !self.saved.objectors.contains_key(node));
+        // After a restart, the advice must not name a shorter log either.
+        if let Some(node) = unsaved.or(longest.filter(|_| longest != longest_log(&self.saved.objectors))) {
+            return Error::Refused { node, why: UNSAVED.into() };
+        }
         // A node that cannot say how much it has may have the most, so it comes first.
         let unread = self.objectors.iter().find(|(_, objection)| **objection == Objection::Unread);
-        match (unread, self.longest_log()) {
+        match (unread, longest) {
             (Some((&node, _)), longest) => {
                 let other = longest.map(|node| {
                     format!("; either way, keep the node at {node} running, which does have more")
@@ -226,7 +269,11 @@ impl Recovery {
 
     /// What to tell the operator if the node at `me` refuses a recovery, amid that `outage`.
     pub fn refusal(&self, me: SocketAddr, ours: Option<Lineage>, outage: impl ToString) -> Option<Error> {
-        Some(match can_be_blocked(self.refused.as_ref()?, ours) {
+        let theirs = self.refused.as_ref()?;
+        Some(match can_be_blocked(theirs, ours) {
+            _ if theirs.lineage > self.saved.refused => {
+                Error::Refused { node: *theirs.voters.iter().find(|&&it| it != me)?, why: UNSAVED.into() }
+            }
             true => Error::LogKept { node: me, outage: outage.to_string() },
             false => Error::LongerLog(me),
         })
@@ -254,7 +301,11 @@ impl Node<'_> {
         let acknowledges =
             |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.command.acknowledges());
         let logged = file.log.range(..=known).rev().map(|(_, entry)| entry).find(acknowledges);
-        let last = logged.map(|entry| entry.log_id).max(file.purged);
+        // A snapshot that has just been received is synced before `purged` is.
+        let is_logged = |id: &LogId| file.log.get(&id.index).is_some_and(|entry| entry.log_id == *id);
+        let received =
+            file.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id).filter(|id| !is_logged(id));
+        let last = logged.map(|entry| entry.log_id).max(file.purged).max(received);
         ours.lineage.zip(recovery.lineage).zip(last).is_some_and(|((own, new), last)| {
             !(file.is_unused() && new.descends_from(own)) && own.is_cut_short_by(new, last)
         })
@@ -277,6 +328,15 @@ impl Node<'_> {
             ours.clone_from(earlier);
         }
     }
+}
+
+/// The objector to recover from. The next recovery starts without these objections, so it must keep what all of them have.
+fn longest_log(objectors: &Objectors) -> Option<SocketAddr> {
+    let end = |(&node, objection): (&SocketAddr, &Objection)| match *objection {
+        Objection::LongerLog(last) => Some((last, node)),
+        Objection::Unread => None,
+    };
+    objectors.iter().filter_map(end).max().map(|(_, node)| node)
 }
 
 /// Whether work has gone on under an earlier recovery than this one, which was also later than the `survivor`'s history.

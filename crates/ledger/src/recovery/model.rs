@@ -109,6 +109,7 @@ impl Scene {
                 recovery.objectors.clone(),
             );
         }
+        recovery.saved = recovery.dissent();
     }
 
     fn open(&mut self, node: usize) {
