@@ -69,7 +69,7 @@ pub enum Event<'a> {
         is_first: bool,
     },
     /// The [writes](Recovery::writes) that came with this are synced.
-    Saved(Dissent),
+    Saved(&'a Dissent),
     /// This node has committed an entry as the leader.
     Committed(&'a Directory),
     Call(&'a Greeting),
@@ -117,7 +117,7 @@ impl Recovery {
                     |file: &Contents| Dissent { refused: file.refused, objectors: file.objectors.clone() };
                 self.saved = node.file.map(dissent).unwrap_or_default();
             }
-            Event::Saved(dissent) => self.saved = dissent,
+            Event::Saved(dissent) => self.saved.clone_from(dissent),
             Event::Committed(directory) => self.adopt(ours, directory),
             Event::Call(theirs) => self.meet(ours, node, theirs, now),
             Event::Answer(dialled, theirs) => {

@@ -52,7 +52,7 @@ impl Process {
 
     fn save(&mut self) -> Vec<Write> {
         let (writes, dissent) = self.recovery.writes(&self.directory, &self.file);
-        self.step(Event::Saved(dissent));
+        self.step(Event::Saved(&dissent));
         writes
     }
 
