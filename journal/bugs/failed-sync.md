@@ -6,8 +6,11 @@ its ledger failed its checksums. A cluster of one lost every result. Three voter
 **Cause.** Linux reports a failed write to one sync, marks the pages clean, and keeps them in its cache. The node opened the file again through that cache, so the failed
 transaction passed its checksums, and redb built on pages that never reached the disk.
 
-**Fix.** Every opening of the ledger's file first syncs it, so that no page is dirty, and then drops it from the cache (`ledger/src/disk/checked.rs`). redb then finds the failed transaction torn,
+**Fix.** Every opening of the ledger's file first syncs it, so that no page is dirty, and then drops it from the cache (`ledger/src/disk/cache.rs`). redb then finds the failed transaction torn,
 and falls back to the one before. It is done at every opening, since the failure may have been another process's.
+
+*Wrong guess:* that dropping the cache is enough. On ext4, blocks whose first write had failed then gave `EIO` to every reading, so the ledger never opened again.
+So the file is read before and after it is dropped, and a block that the disk cannot return is written again from the cache. Where the two merely differ, the disk wins, since a bit may have flipped in memory.
 
 The same mistake was in two more places. Both were found by reading.
 
@@ -20,7 +23,7 @@ The same mistake was in two more places. Both were found by reading.
 | Exit on a failed sync, as PostgreSQL does | The cache outlives the process. PostgreSQL replays its log over those pages, and redb has none |
 | `O_DIRECT` | Not every file system has it, and every reading of a page would go to the disk |
 
-**Cost.** One more sync at each opening, and a restart reads the ledger from the disk even if it was cached.
+**Cost.** One more sync at each opening, and the ledger is read from the disk even if it was cached, and twice if it was not.
 Linux keeps a page that another program has mapped into memory, so the fix does not hold against one that maps `ledger.redb` at just that time.
 
 **Tests.** `lost-data/one_failed_sync_makes_the_ledger_unreadable_at_the_next_reboot`, and `a_draft_is_not_linked_again_after_a_save_has_failed` in `node/src/datasets/content.rs`.

@@ -7,13 +7,14 @@ use std::fs::File;
 use std::io;
 use std::ops::Bound;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use twox_hash::XxHash3_64;
 
-use super::cache::uncache;
+use super::cache::reload;
 use super::pulse::Pulse;
 use super::reserve::may_shorten;
 
@@ -30,22 +31,19 @@ pub struct CheckedFile {
     hashes: Mutex<Vec<u64>>,
     /// Where redb takes the file to end, if it has been left longer than that.
     end: Mutex<Option<u64>>,
+    has_been_read: AtomicBool,
     pulse: Pulse,
 }
 
 impl CheckedFile {
-    /// Opens the file as the disk has it. A sync may have failed since it was last opened, even in another process.
     pub fn open(path: &Path, pulse: Pulse) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        // Whether this succeeds or fails, no page is left waiting to be written, so all can be dropped.
-        drop(pulse.during(|| file.sync_data()));
-        pulse.during(|| uncache(&file, None));
         Self::new(file, pulse)
     }
 
     pub fn new(file: File, pulse: Pulse) -> io::Result<Self> {
         let (handle, hashes, end) = (file.try_clone()?, Mutex::default(), Mutex::default());
-        Ok(Self { handle, file: FileBackend::new(file), hashes, end, pulse })
+        Ok(Self { handle, file: FileBackend::new(file), hashes, end, has_been_read: false.into(), pulse })
     }
 
     /// Sets the length, but leaves the file longer unless it `may_shorten`. redb takes a tail for free pages, since a crash
@@ -81,6 +79,10 @@ impl CheckedFile {
 
 impl StorageBackend for CheckedFile {
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        // A sync may have failed since the file was last opened, even in another process. By now redb has locked it.
+        if !self.has_been_read.swap(true, Relaxed) {
+            reload(&self.handle, &self.pulse)?;
+        }
         self.pulse.during(|| self.file.read(offset, out))?;
         let mut is_sound = true;
         self.for_blocks(offset, out, |known, found| match found {
