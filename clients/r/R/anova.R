@@ -30,8 +30,9 @@ anova.cholla <- function(object, ..., test = c("Chisq", "LRT")) {
 # R's own method would take each ratio for chi-squared.
 #' @importFrom stats drop1
 #' @export
-drop1.cholla <- function(object, ...) {
-  table <- NextMethod()
+drop1.cholla <- function(object, scope, ...) {
+  if (missing(scope)) scope <- stats::drop.scope(object)
+  table <- NextMethod(scope = without_slopes(object, scope))
   if (is.null(table[["LRT"]])) return(table)
   design <- stats::model.matrix(object)
   tail <- function(row) {

@@ -5,9 +5,10 @@ as_codes <- function(text) structure(as.character(text), class = c("cholla_codes
 is_codes <- function(column) inherits(column, "cholla_codes")
 
 # They meet text as text, and anything else as numbers.
-codes_alike <- function(sides) {
+codes_alike <- function(sides, operation = "==") {
   has_text <- any(vapply(sides, function(it) is_spelt_out(it) && !is_codes(it), NA))
   if (has_text) refuse_short_codes(Find(Negate(is_codes), sides), Find(is_codes, sides))
+  if (has_text) refuse_ranked_digits(sides, operation)
   lapply(sides, function(it) if (!is_codes(it)) it else if (has_text) as.character(it) else as.double(it))
 }
 
@@ -19,6 +20,23 @@ refuse_short_codes <- function(text, codes) {
   }
 }
 
+# As in `state > "4"`, where "36" would come before "4".
+refuse_ranked_digits <- function(sides, operation) {
+  texts <- stats::na.omit(unique(unlist(lapply(sides, as.character))))
+  if (!operation %in% RANKINGS || !all(grepl("^[0-9]+$", texts)) || length(unique(nchar(texts))) < 2) return()
+  invalid(
+    "\"", texts[which.min(nchar(texts))], "\" is compared with \"", texts[which.max(nchar(texts))], "\", and text is ",
+    "ranked by its letters; write the limit as a number, or with as many digits as the codes have"
+  )
+}
+
+# The same for any text, such as the hours of `format(at, "%H") %in% c("7", "8")`. The longer side is the column.
+refuse_unlike_digits <- function(sides, operation) {
+  sides <- sides[order(lengths(sides))]
+  refuse_short_codes(sides[[1]], sides[[2]])
+  refuse_ranked_digits(sides, operation)
+}
+
 without_zeros <- function(text) sub("^0+([0-9]+)$", "\\1", text)
 
 padded <- function(numbers, width) {
@@ -26,7 +44,9 @@ padded <- function(numbers, width) {
 }
 
 #' @export
-Ops.cholla_codes <- function(e1, e2) do.call(.Generic, codes_alike(if (missing(e2)) list(e1) else list(e1, e2)))
+Ops.cholla_codes <- function(e1, e2) {
+  do.call(.Generic, codes_alike(if (missing(e2)) list(e1) else list(e1, e2), .Generic))
+}
 
 #' @export
 Math.cholla_codes <- function(x, ...) get(.Generic)(as.double(x), ...)

@@ -37,6 +37,18 @@ split_terms <- function(side) {
   list(fixed = fixed, random = c(left$random, right$random))
 }
 
+# R would work out the bar of `1 | station` as "or", which is TRUE for any label but 0.
+refuse_grouping_bar <- function(variable, data, outside) {
+  while (is_call_to(variable, "(")) variable <- variable[[2]]
+  if (!is_call_to(variable, c("|", "||"))) return()
+  is_truth <- function(side) is.logical(value_of(side, list(data = data, env = outside)))
+  if (all(vapply(as.list(variable)[-1], is_truth, NA))) return()
+  invalid(
+    "the bar in `", deparse1(variable), "` means nothing here; name the column by itself, ",
+    "write (1 | station) in the model's formula for random effects, or put an \"or\" in I()"
+  )
+}
+
 # `step()` makes its formula from the fit's terms, which lack the random one. So the saved call has that as `effects`.
 with_effects_apart <- function(called, split) {
   if (split$had_term) called[c("formula", "effects")] <- list(split$formula, split$mark)
@@ -69,9 +81,10 @@ for_new_sites <- function(model, columns) {
 }
 
 # The model with some of its mean's coefficients, the `slopes`, varying over the map on `knots` that are so far apart.
+# It is then whole, and gets the record of its bases.
 with_slopes <- function(model, slopes, knots) {
   if (inherits(slopes, "formula")) slopes <- attr(stats::terms(slopes, keep.order = TRUE), "term.labels")
-  if (!length(c(slopes, knots))) return(model)
+  if (!length(c(slopes, knots))) return(with_bases(model))
   if (!all(length(slopes) > 0, is.numeric(knots), isTRUE(is.finite(knots)))) {
     invalid("give both `slopes` and `knots`, the step between their knots in the units of the range")
   }
@@ -79,7 +92,13 @@ with_slopes <- function(model, slopes, knots) {
   for (name in setdiff(slopes, known)) {
     invalid("the slope `", name, "` must be among the mean's coefficients: ", toString(known))
   }
-  replace(model, c("slopes", "knots"), list(unname(slopes), as.double(knots)))
+  with_bases(replace(model, c("slopes", "knots"), list(unname(slopes), as.double(knots))))
+}
+
+# The terms of a `scope` that may be dropped from a fit. A coefficient that varies over the map needs its term.
+without_slopes <- function(fit, scope) {
+  if (!is.character(scope)) scope <- labels(stats::terms(stats::update.formula(fit, scope)))
+  setdiff(scope, labels(fit$terms)[vapply(fit$spatial[["slopes"]], term_of_coefficient, 0L, model = fit$spatial)])
 }
 
 # Those of the mean's coefficients whose columns the cluster gets, in their order.

@@ -18,11 +18,28 @@ choose_marks <- function(covariance, time, replicate, noise, effects = NULL, nug
   for (role in names(marks)) {
     if (!inherits(marks[[role]], "formula") || length(marks[[role]]) != 2) invalid("give `", role, "` as a one-sided formula, as in ~ day")
   }
-  for (role in c("replicate", "effects", "nugget_by")) if (length(joined <- joined_labels(marks[[role]][[2]])) > 1) {
-    marks[[role]][[2]] <- as.call(c(quote(joint_label), joined))
-    marks[[role]] <- with_constants(marks[[role]], list(joint_label = joint_label))
-  }
+  for (role in intersect(c("replicate", "effects", "nugget_by"), names(marks))) marks[[role]] <- as_groups(marks[[role]], role)
   marks
+}
+
+# A `mark` with one label for each row, from one that may list several columns, or be written as nlme's `~ 1 | station`.
+as_groups <- function(mark, role) {
+  bare <- mark[[2]]
+  while (is_call_to(bare, "(")) bare <- bare[[2]]
+  if (is_call_to(bare, "|") && identical(bare[[2]], 1)) mark[[2]] <- bare[[3]]
+  if (length(joined <- joined_labels(mark[[2]])) < 2) return(mark)
+  if (role == "effects" && has_several_sets(mark[[2]])) {
+    invalid(
+      "a model has one set of effects, and none that are crossed or nested as in ", deparse1(mark), "; keep one column, ",
+      "or write ~ ", deparse1(joined_by(":", joined)), " for an effect of each combination"
+    )
+  }
+  mark[[2]] <- as.call(c(quote(joint_label), joined))
+  with_constants(mark, list(joint_label = joint_label))
+}
+
+has_several_sets <- function(labels) {
+  is_call_to(labels, c("+", "*", "/")) || is_call_to(labels, c(":", "(")) && any(vapply(as.list(labels)[-1], has_several_sets, NA))
 }
 
 # The columns of `year + month`, `year:month` or `year/month`, whose arithmetic would merge replicates. Nothing for a sum with a constant in it.

@@ -13,7 +13,7 @@ meaning_of <- function(model, covariance) {
   texts <- function(variables) vapply(variables, text, "")
   computed <- unique(Filter(is.call, unname(c(coordinates, response, marks))))
   columns <- function(variable) I(as_utf8(setdiff(all.vars(variable), names(model[["constants"]]))))
-  Filter(length, c(as.list(texts(marks)), projection_of(model), list(
+  Filter(length, c(as.list(texts(marks)), projection_of(model), model[["bases"]], list(
     covariance = setdiff(covariance, "matern"), transform = model[["transform"]], geographic = model$geographic,
     coordinates = I(texts(coordinates)), response = I(texts(response)), centre = I(as.double(model[["centre"]])),
     dated = if (!is.null(marks[["time"]])) model[["dated"]],
@@ -45,10 +45,12 @@ projection_of <- function(model) {
   list(metres = projected_unit(model$crs), system = as_crs(model$crs)$Name)
 }
 
-# That of a fit. One that an earlier version saved has none, but has all that it is made from.
+# That of a fit. One that an earlier version saved has none, or none of its bases, but has what those are made from.
 record_of <- function(fit) {
-  if (!is.null(fit[["meaning"]])) return(fit$meaning)
-  c(meaning_of(fit$spatial, fit[["covariance"]]), converged = fit$converged)
+  model <- fit$spatial
+  if (is.null(model[["bases"]]) && length(c(model[["spread"]], model[["slopes"]]))) model <- with_bases(model)
+  if (is.null(fit[["meaning"]])) return(c(meaning_of(model, fit[["covariance"]]), converged = fit$converged))
+  replace(fit$meaning, names(model[["bases"]]), model[["bases"]])
 }
 
 # The cluster's record, with its lists kept as lists when they are sent back.
@@ -57,7 +59,8 @@ as_record <- function(json) {
   for (name in intersect(names(json), lists)) json[[name]] <- I(json[[name]])
   for (name in intersect(names(json), c("centre", "scale_centre"))) json[[name]] <- I(as.double(json[[name]]))
   if (length(json[["expressions"]])) json$expressions <- lapply(json$expressions, I)
-  json
+  # The model has these itself, and an earlier node does not give them back.
+  json[setdiff(names(json), c("scale_bases", "slope_bases", "scale_deviations", "longitudes"))]
 }
 
 # The records of the fits that have found an estimate, by its name and value.
@@ -75,6 +78,21 @@ remember_estimates <- function(fit) {
   }
   fit
 }
+
+# A fit that readRDS() has loaded is new to the session, which learns of it when a script takes its parameters.
+#' @export
+`$.cholla` <- function(x, name) {
+  if (name == "parameters" && !is_own_call(parent.frame())) remember_estimates(x)
+  NextMethod()
+}
+
+#' @export
+`[[.cholla` <- function(x, i, ...) {
+  if (identical(i, "parameters") && !is_own_call(parent.frame())) remember_estimates(x)
+  NextMethod()
+}
+
+is_own_call <- function(frame) identical(topenv(frame), topenv())
 
 # Refuses the parameters with these `names` if they would mean something else in the model `to`.
 # Returns the cluster's warnings, which it also gives.

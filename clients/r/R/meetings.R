@@ -6,6 +6,8 @@ MEETINGS <- c(
   "factor", "ordered", "strptime"
 )
 
+RANKINGS <- c("<", "<=", ">", ">=", "pmin", "pmax")
+
 with_meetings <- function(formula) {
   meetings <- meetings_in(formula, environment(formula))
   if (length(meetings)) with_constants(formula, meetings) else formula
@@ -39,7 +41,7 @@ of_two_sides <- function(name) {
   force(name)
   function(...) {
     sides <- list(...)
-    alike <- if (length(sides) > 1) made_alike(sides[1:2])
+    alike <- if (length(sides) > 1) made_alike(sides[1:2], name)
     if (!is.null(alike)) return(do.call(name, replace(sides, 1:2, alike), envir = baseenv()))
     if (!any(vapply(sides, is.factor, NA))) return(baseenv()[[name]](...))
     # The call as it was written, so that R's warning about a factor names its column.
@@ -63,11 +65,22 @@ of_format <- function(x, format, tz = "") {
   if (is_read_dates(x)) as.POSIXlt(x, tz, format = format) else base::strptime(x, format, tz)
 }
 
-# Nothing if R's own rules will do.
-made_alike <- function(sides) {
+# For the `operation` of this name. Nothing if R's own rules will do.
+made_alike <- function(sides, operation = "==") {
   if (any(vapply(sides, is_dates, NA)) || are_unlike_dates(sides)) return(dates_alike(sides))
   if (are_number_and_digits(sides)) return(as_numbers(sides))
-  if (any(vapply(sides, is_codes, NA))) codes_alike(sides)
+  refuse_numbers_as_text(sides, operation)
+  if (any(vapply(sides, is_codes, NA))) return(codes_alike(sides, operation))
+  if (all(vapply(sides, is.character, NA))) refuse_unlike_digits(sides, operation)
+}
+
+# R would spell the numbers, and compare their letters. No number is spelt as a date is, so 20240215 would equal none.
+refuse_numbers_as_text <- function(sides, operation) {
+  if (!any(vapply(sides, is.numeric, NA))) return()
+  texts <- stats::na.omit(unique(unlist(Filter(is.character, sides))))
+  for (text in if (operation %in% RANKINGS) texts else grep("^[0-9]{1,4}([-/.][0-9]{1,4}){2}", texts, value = TRUE)) {
+    invalid("the formula compares numbers with the text \"", text, "\"; write that as a number, as the column has it")
+  }
 }
 
 # As in `county == "036"`, where R would spell the number and compare letters.

@@ -13,32 +13,36 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   use_reader(cluster, reading)
   if (is.character(coords) && is.null(names(coords))) coords <- stats::reformulate(sprintf("`%s`", coords), env = baseenv())
   formula <- stats::as.formula(formula)
-  uses_of <- function(data) c(uses_of_terms(without_subtracted(formula, data), data, "term"), uses_of_spread(spread), uses_of_marks(with_clock(marks, names(data))))
+  # Later rows have the fit's scale, whose columns are read as its new sites' are.
+  own_scale <- if (is.null(fitted)) spread
+  uses_of <- function(data) c(uses_of_terms(without_subtracted(formula, data), data, "term"), uses_of_spread(own_scale), uses_of_marks(with_clock(marks, names(data))))
   source <- as_source(data, c(names_sought(c(formula, coords, marks, spread$terms)), if (is.character(coords)) coords), function(header) {
-    sites <- if (is.null(coords)) usual_coords(names(header), formula, marks, TRUE) else if (is.call(coords)) coords else declared_coords(coords)
+    sites <- if (is.null(coords)) usual_coords(names(header), formula, c(marks, spread$terms), TRUE) else if (is.call(coords)) coords else declared_coords(coords)
     foreseen(header, c(wanted_of_data(uses_of_terms(sites, header, "coordinate")), wanted_of_data(uses_of(header), typed_columns(uses_of(header), formula))))
   })
   check_layer_of_points(data, reading[["table"]])
   source$frame[intersect(names(fitted[["constants"]]), names(source$frame))] <- NULL
   marks <- with_clock(marks, names(source$frame))
-  located <- locate(source, coords, geographic, crs, formula, marks)
+  located <- locate(source, coords, geographic, crs, formula, c(marks, spread$terms))
   formula <- without_subtracted(formula, located$data, source[["geometry"]])
   uses <- uses_of(located$data)
-  for (it in if (length(fitted)) c(formula, located$coords, marks)) {
-    parts <- if (length(it) == 3 || identical(it, located$coords)) variables_of(stats::terms(it, data = located$data)) else list(it[[2]])
-    lapply(parts, refuse_outside_rows, list(data = located$data, env = environment(it)))
+  for (it in if (length(fitted)) c(formula, spread$terms, stats::terms(located$coords, data = located$data), marks)) {
+    lapply(variables_in(it, located$data), refuse_outside_rows, list(data = located$data, env = environment(it)))
   }
-  check_layers(source, names(uses))
-  refuse_unused_dimensions(source, c(names(uses), all.vars(located$coords)))
+  named <- c(names(uses), all.vars(spread$terms))
+  check_layers(source, unique(named))
+  refuse_unused_dimensions(source, c(named, all.vars(located$coords)))
   # A coordinate is a number in the formula too, even if it has leading zeros.
-  for (name in intersect(located$added, names(uses))) if (is.character(located$data[[name]])) located$data[[name]] <- unname(located$sites[, name])
+  for (name in intersect(located$added, named)) if (is.character(located$data[[name]])) located$data[[name]] <- unname(located$sites[, name])
   as_labelled <- function(data) with_dates_as_labels(data, uses, source$is_file, fitted[["learnt"]])
   read <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
   used <- read[intersect(names(uses), names(read))]
   formula <- with_meetings(formula)
   marks <- lapply(marks, with_meetings)
-  located$data <- with_spelt_integers(read, located$data, formula)
-  for (it in c(formula, marks)) refuse_misread_columns(it, located$data)
+  if (length(own_scale)) spread$terms <- own_scale$terms <- with_meetings(spread$terms)
+  given <- located$data
+  located$data <- with_spelt_integers(read, given, c(formula, own_scale$terms, marks))
+  for (it in c(formula, own_scale$terms, marks)) refuse_misread_columns(it, located$data)
   sites <- screened(located$sites, located$geographic, located$data[intersect(all.vars(formula[[2]]), names(located$data))])
   stacked <- if (has_pollutants(formula)) stack_pollutants(formula, located$data, marks)
   if (length(stacked)) {
@@ -56,27 +60,36 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   shown <- at_new_sites(marked[names(marked) != "effects"])
   marked <- mark_matrix(marked, replicates, groups)
   for (name in intersect(all.vars(spread$terms), all.vars(formula[[2]]))) invalid("`", name, "` is what the model explains, so it cannot be in `scale`; use local(KM)")
-  if (length(spread)) spread <- learn_spread(spread, located$data)
-  besides <- list(sites = sites, marks = marked, spread = spread_matrix(spread, located$data))
-  frame <- refusing(do.call(stats::model.frame, c(list(formula, located$data), besides, drop.unused.levels = TRUE)), type_notes(used))
-  for (name in names(Filter(function(it) inherits(it, "integer64"), frame))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
+  later <- if (length(fitted) && is.null(stacked)) with_slopes_as_fitted(fitted, formula, located$data, given)
+  if (length(later)) {
+    formula <- later$formula
+    located$data <- later$data
+  }
+  scale_on <- spread_frames(spread, if (is.null(fitted)) located$data else given, fitted, used)
+  frame <- refusing(frame_of_data(formula, located$data, sites = sites, marks = marked, spread = rows_with_scale(scale_on)), type_notes(used))
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete", type_notes(used))
-  for (name in names(frame)) refuse_infinite(frame[[name]], name, attr(frame, "na.action"), stacked$rows)
+  of_scale <- if (!is.null(scale_on)) scale_on(frame[["(spread)"]])
+  variables <- c(frame, of_scale)
+  for (name in names(Filter(function(it) inherits(it, "integer64"), variables))) invalid("`", name, "` has 64-bit integers; make it a column of the data")
+  for (nth in seq_along(variables)) refuse_infinite(variables[[nth]], names(variables)[nth], attr(frame, "na.action"), stacked$rows)
   response <- unname(stats::model.response(frame))
   if (is.logical(response)) invalid("the formula needs one numeric response; for the chance of being above a limit, model the value itself and give predict() a `limit`")
   if (!is.numeric(response) || NCOL(response) != 1) invalid("the formula needs one numeric response")
   terms <- attr(frame, "terms")
-  for (name in if (is.null(fitted)) lone_factors(frame)) invalid("a factor needs 2 or more levels, and `", name, "` has 1; drop it")
+  for (name in if (is.null(fitted)) lone_factors(variables)) invalid("a factor needs 2 or more levels, and `", name, "` has 1; drop it")
   design <- refusing(design_of(terms, frame, stacked$pair))
+  if (length(own_scale)) spread <- learn_spread(spread, of_scale)
   model <- list(
     terms = terms, xlevels = stats::.getXlevels(terms, frame), contrasts = attr(design, "contrasts"), zone = zone,
     coords = located$coords, geographic = located$geographic, crs = located[["crs"]], added = located$added, origin = located$origin,
     metres = located[["metres"]], sites = frame[["(sites)"]], labels = colnames(design), na.action = attr(frame, "na.action"), frame = frame,
     marks = marks, replicates = replicates, groups = groups, dated = dated, reading = reading, centre = if (!is.null(centre)) as.double(centre)
   )
-  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), at_new_sites(marks), spread$terms)
+  evaluated_again <- c(list(stats::delete.response(terms), stats::terms(located$coords, data = located$data)), at_new_sites(marks), if (length(own_scale)) spread$terms)
   model$spread <- spread
+  model$fitted <- fitted
+  model$meridian <- later$meridian
   columns <- with_outside(located$data, evaluated_again)
   model$tied <- unlist(lapply(evaluated_again, tied_variables, columns), use.names = FALSE)
   if (length(kinds)) {
@@ -92,23 +105,23 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model$learnt <- learn_columns(columns, uses_at_new_sites(model))
   model$site_units <- learn_columns(Filter(function(it) inherits(it, c("units", "difftime")), as.list(located$data)), uses_of_terms(located$coords, located$data, "number"))
   model$constants <- constants_of(evaluated_again, columns)
-  if (any(vapply(as.list(attr(evaluated_again[[1]], "variables"))[-1], is.call, NA))) {
-    inputs <- columns[intersect(all.vars(evaluated_again[[1]]), names(model$learnt))]
-    if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
-  }
+  computed <- Filter(function(it) any(vapply(variables_of(it), is.call, NA)), c(evaluated_again[[1]], own_scale$terms))
+  inputs <- columns[intersect(unlist(lapply(computed, all.vars)), names(model$learnt))]
+  if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
   values <- list(value = as.double(response) - as.double(offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)
   if (ncol(design)) {
     covariates <- setdiff(names(model$columns)[-seq_len(ncol(sites) + length(marks))], "value")
     model$mean <- list(intercept = attr(terms, "intercept") == 1, covariates = I(covariates), reml = reml)
   }
-  with_spread(model, spread, frame[["(spread)"]])
+  with_spread(model, spread, spread_matrix(spread, of_scale))
 }
 
 refuse_misread_columns <- function(formula, data) {
   refuse_lost_digits(formula, data, environment(formula))
   refuse_respelt_dates(formula, data, environment(formula))
-  for (variable in if (length(formula) == 3) variables_of(stats::terms(formula, data = data)) else list(formula[[2]])) {
+  for (variable in variables_in(formula, data)) {
+    refuse_grouping_bar(variable, data, environment(formula))
     refuse_codes_as_numbers(variable, data, environment(formula))
     refuse_dropped_limits(variable, data, environment(formula))
   }
@@ -150,15 +163,17 @@ naming_own_rows <- function(model, result) {
 
 # Integers are `read` as doubles, lest they overflow. But R spells the double 100000 as 1e+05, so those whose text matters,
 # as in `substr(code, 1, 2)`, stay integers if nothing overflows by that.
-with_spelt_integers <- function(read, given, formula) {
-  variables <- Filter(is.call, as.list(attr(stats::terms(formula, data = read), "variables"))[-1])
+with_spelt_integers <- function(read, given, formulas) {
+  each <- unname(lapply(formulas, function(formula) Filter(is.call, variables_in(formula, read))))
+  variables <- unlist(each)
+  homes <- rep(lapply(formulas, environment), lengths(each))
   for (name in intersect(unlist(lapply(variables, all.vars)), names(read))) {
     numbers <- read[[name]]
     if (!is.double(numbers) || !is.null(attributes(numbers)) || !is.integer(given[[name]]) && !is.character(given[[name]])) next
     if (!is.integer(like(numbers, 0L)) || !any(grepl("e", unique(numbers), fixed = TRUE))) next
     narrow <- `[[<-`(read, name, value = like(numbers, 0L))
-    using <- Filter(function(variable) name %in% all.vars(variable), variables)
-    evaluate <- function(data) refusing(suppressWarnings(lapply(using, eval, data, environment(formula))))
+    is_using <- vapply(variables, function(variable) name %in% all.vars(variable), NA)
+    evaluate <- function(data) refusing(suppressWarnings(Map(function(it, home) eval(it, data, home), variables[is_using], homes[is_using])))
     before <- evaluate(read)
     after <- evaluate(narrow)
     gaps <- function(values) sum(vapply(values, function(value) sum(is.na(value)), 0))
@@ -185,8 +200,10 @@ refuse_factor_as_number <- function(warning) {
   )
 }
 
+# A model of later rows leaves the columns of the scale to its fit.
 uses_at_new_sites <- function(model) {
-  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), uses_of_spread(model[["spread"]]), uses_of_marks(at_new_sites(model[["marks"]])))
+  of_scale <- if (is.null(model[["fitted"]])) uses_of_spread(model[["spread"]])
+  c(uses_of_terms(stats::delete.response(model$terms), NULL, "term"), of_scale, uses_of_marks(at_new_sites(model[["marks"]])))
 }
 
 # The data, with the variables that the formulas find elsewhere and that have a number for each row. New sites need their own.
@@ -231,7 +248,7 @@ locate <- function(source, coords, geographic, crs, formula, marks) {
     if (is.atomic(found) && NROW(found) %in% c(if (is.null(coords)) 1, nrow(source$frame))) source$frame$z <- found
   }
   data <- source$frame
-  if ("z" %in% setdiff(c(all.vars(coords), all.vars(formula)), names(data))) data$z <- source[["heights"]]
+  if ("z" %in% setdiff(unlist(lapply(c(coords, formula, Filter(function(it) inherits(it, "terms"), marks)), all.vars)), names(data))) data$z <- source[["heights"]]
   origin <- if (is.null(source[["sites"]])) "table" else if (is.null(coords)) "geometry" else "instead"
   if (origin == "geometry" && !is.null(source[["crs"]])) {
     if (!is.null(crs)) invalid("the data has a coordinate system already; drop `crs`, or reproject the data")
@@ -389,7 +406,10 @@ cluster_columns <- function(model, sites, marked, design) {
   labels <- trimws(iconv(enc2utf8(as.character(colnames(covariates))), "UTF-8", "UTF-8", sub = "byte"))
   axes <- if (model$geographic) c("lon", "lat") else c("x", "y", "z")[seq_len(ncol(sites))]
   columns <- cbind(sites, marked, covariates)
-  labels <- c(axes, colnames(marked), ifelse(tolower(labels) %in% c(RESERVED, colnames(marked)), paste0("(", labels, ")"), labels))
+  labels <- ifelse(tolower(labels) %in% c(RESERVED, colnames(marked)), paste0("(", labels, ")"), labels)
+  # The mean of later rows is learnt afresh, so it shares no column with the fit's scale.
+  while (any(is_taken <- labels %in% model[["fitted"]][["spread"]]$columns)) labels[is_taken] <- paste0("(", labels[is_taken], ")")
+  labels <- c(axes, colnames(marked), labels)
   stats::setNames(lapply(seq_along(labels), function(column) unname(columns[, column])), make.unique(labels))
 }
 

@@ -21,7 +21,7 @@ cholla_objective <- function(likelihood) {
   gradient <- function(point) {
     all <- -attr(at(point), "gradient")
     given <- if (is.null(dim(point))) names(point) else colnames(point)
-    if (setequal(given, colnames(all))) all <- all[, given, drop = FALSE]
+    if (length(given) && all(given %in% colnames(all))) all <- all[, given, drop = FALSE]
     if (is.null(dim(point))) all[1, ] else all
   }
   list(fn = function(point) -as.vector(at(point)), gr = gradient)

@@ -129,7 +129,7 @@ fitted_sites <- function(model) {
 }
 
 new_source <- function(model, newdata) {
-  as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]])), function(header) {
+  as_source(newdata, c(names_sought(list(model$coords)), names(model[["learnt"]]), names_of_scale(model)), function(header) {
     others <- wanted_of_new_sites(header, uses_at_new_sites(for_new_sites(model, names(header))), model[["learnt"]])
     foreseen(header, c(wanted_of_data(uses_of_terms(model$coords, header, "coordinate")), others), of_new_sites = TRUE)
   })
@@ -146,7 +146,7 @@ new_sites <- function(model, source) {
 as_new_sites <- function(model, source, widths = NULL) {
   if (length(model[["tied"]])) refuse_tied(model$tied[1])
   model <- for_new_sites(model, names(source$frame))
-  check_layers(source, names(uses_at_new_sites(model)))
+  check_layers(source, c(names(uses_at_new_sites(model)), names_of_scale(model)))
   constants <- model[["constants"]]
   model[c("terms", "coords")] <- lapply(model[c("terms", "coords")], with_constants, constants)
   model$marks <- lapply(model[["marks"]], with_constants, constants)
@@ -157,26 +157,18 @@ as_new_sites <- function(model, source, widths = NULL) {
   data <- source$frame
   sites <- locate_new_sites(model, source)
   # A trend in the coordinates is a trend in the model's own coordinates. Any other `x` or `y` of the data may be in any system.
-  others <- if (!model$geographic) names(model[["learnt"]])
+  others <- if (!model$geographic) c(names(model[["learnt"]]), names_of_scale(model))
   for (name in union(model$added, setdiff(colnames(sites), c(names(data), others)))) data[[name]] <- sites[, name]
-  if (model$geographic && colnames(sites)[1] %in% model$added) {
-    # New sites may have longitudes from -180 or from 0, whatever the data's are.
-    data[[colnames(sites)[1]]] <- nearest_longitudes(sites[, 1], mean(range(model$sites[, 1])))
-  }
-  learnt <- if (is.null(model[["learnt"]])) learnt_by_earlier_version(model) else model$learnt
-  data <- read_new_sites(data, uses_at_new_sites(model), replace(learnt, names(widths), list(double())))
-  for (name in names(widths)) data[[name]] <- padded(data[[name]], widths[[name]])
-  data <- read_evident(data, setdiff(names(uses_at_new_sites(model)), names(learnt)), of_new_sites = TRUE)
+  given <- data
+  data <- read_as_fitted(model, data, uses_at_new_sites(model), widths)
   terms <- stats::delete.response(model$terms)
   # A fit of an earlier version has no meetings of its own, and needs them only for its dates.
-  if (any(vapply(learnt, is_read_dates, NA))) terms <- with_meetings(terms)
-  # An earlier version may have judged the terms otherwise, and a function may have been masked since.
-  evaluated_again <- c(terms, stats::terms(model$coords, data = data), at_new_sites(model$marks))
+  if (any(vapply(learnt_of(model), is_read_dates, NA))) terms <- with_meetings(terms)
+  # An earlier version may have judged these otherwise, and a function may have been masked since.
   placeholders <- sapply(setdiff(all.vars(model$coords), names(constants)), function(name) NA, simplify = FALSE)
-  for (variable in unlist(lapply(evaluated_again, tied_variables, c(data, placeholders)))) refuse_tied(variable)
-  if (is.null(model[["learnt"]])) check_earlier_terms(terms, data, learnt)
-  frame <- refusing(frame_of_new_sites(terms, data, model[["inputs"]], model$xlevels))
-  refusing(stats::.checkMFClasses(attr(terms, "dataClasses"), frame))
+  for (it in c(stats::terms(model$coords, data = data), at_new_sites(model$marks))) lapply(tied_variables(it, c(data, placeholders)), refuse_tied)
+  if (is.null(model[["learnt"]])) check_earlier_terms(terms, data, learnt_of(model))
+  frame <- frame_as_fitted(model, terms, model$xlevels, data)
   design <- design_of(terms, frame, model[["pair"]], model$contrasts)
   marks <- read_marks(at_new_sites(model[["marks"]]), data, model[["dated"]], model[["zone"]])
   if (isTRUE(model[["dated"]] != has_dates(marks))) {
@@ -185,19 +177,10 @@ as_new_sites <- function(model, source, widths = NULL) {
   }
   marked <- mark_matrix(marks, model$replicates, model[["groups"]], union(model[["pair"]]$labels, model$xlevels[["pollutant"]]))
   spread <- model[["spread"]]
-  if (length(spread)) spread$terms <- with_constants(spread$terms, constants)
-  columns <- with_spread_columns(cluster_columns(model, sites, marked, design), spread, spread_matrix(spread, data))
+  scale_on <- spread_frames(spread, given, model_of_scale(model), widths = widths)
+  of_scale <- if (!is.null(scale_on)) spread_matrix(spread, scale_on(seq_len(nrow(given))))
+  columns <- with_spread_columns(cluster_columns(model, sites, marked, design), spread, of_scale)
   list(sites = sites, marks = marks[names(marks) != "effects"], columns = columns, offset = offset_of(frame))
-}
-
-# Expressions are worked out together with the data's `inputs`, so that one such as `factor(code, labels = names)` meets the
-# same levels again.
-frame_of_new_sites <- function(terms, data, inputs, levels) {
-  evaluate <- function(rows, ...) do.call(stats::model.frame, list(terms, rows, na.action = stats::na.pass, ...))
-  if (is.null(inputs)) return(evaluate(data, xlev = levels))
-  joined <- rbind(inputs, data[names(inputs)], make.row.names = FALSE)
-  is_new <- seq_len(nrow(joined)) > nrow(inputs)
-  suppressWarnings(evaluate(joined, subset = is_new, xlev = levels))
 }
 
 # A fit that an earlier version saved knows only its model frame and its replicates.
@@ -286,7 +269,7 @@ run_kriging <- function(fit, data, sites, options, cluster, progress) {
   tryCatch(run(sites), cholla_inaccurate = in_parts, cholla_not_positive_definite = in_parts)
 }
 
-# One evaluation on the columns of `data`. It predicts at the `sites`, or without them leaves out each row in turn.
+# One evaluation on the columns of `data`, with its mean. It predicts at the `sites`, or without them leaves out each row in turn.
 krige_at_once <- function(fit, data, sites, options, cluster, progress) {
   loan <- new_loan()
   rows <- NULL
@@ -299,7 +282,7 @@ krige_at_once <- function(fit, data, sites, options, cluster, progress) {
     # A dataset must have values, though those of new sites are never read.
     list(predict_at = upload(cluster, list(columns = replace(sites, "value", 0)), loan))
   }
-  point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = fit$spatial[["mean"]])
+  point <- list(covariance = fit[["covariance"]], parameters = as.list(fit$parameters), mean = data[["mean"]])
   series <- open_series(cluster, upload(cluster, data, loan), loan)
   asked <- c(mark_fields(fit$spatial), point, options, places, map_only = TRUE)
   found <- naming_own_rows(data, stop_if_failed(run_series(cluster, series, list(asked), 1, progress)[[1]]))$prediction

@@ -12,39 +12,68 @@ choose_spread <- function(scale, centre = NULL) {
   if (!attr(terms, "intercept") || length(attr(terms, "offset"))) {
     invalid("`scale` takes no offset, and its constant term is the variance")
   }
-  parts <- lapply(labels(terms), str2lang)
+  parts <- term_calls(terms)
   is_local <- vapply(parts, is_call_to, NA, "local")
   calls_local <- function(part) "local" %in% setdiff(all.names(part), all.vars(part))
   if (any(vapply(parts[!is_local], calls_local, NA))) invalid("`local` must be a term by itself, ", example)
   widths <- vapply(parts[is_local], function(part) refusing(as.double(eval(part[[2]], environment(scale))))[1], 0)
   list(
-    terms = stats::terms(stats::reformulate(c("1", labels(terms)[!is_local]), env = environment(scale))),
+    terms = stats::terms(stats::as.formula(call("~", joined_by("+", c(1, parts[!is_local]))), environment(scale))),
     local = sprintf("local(%.15g)", widths), centre = if (length(centre)) as.double(centre)
   )
 }
 
 uses_of_spread <- function(spread) if (length(spread)) uses_of_terms(spread$terms, NULL, "term")
 
-# The same, with the levels and the bases that it takes from the `data`, unless it has them from a fit's.
-learn_spread <- function(spread, data) {
-  if (!is.null(spread[["columns"]])) return(spread)
-  frame <- refusing(stats::model.frame(spread$terms, data, na.action = stats::na.pass, drop.unused.levels = TRUE))
+# The model that says how the scale's columns are read, and what they are worked out with.
+model_of_scale <- function(model) if (is.null(model[["fitted"]])) model else model$fitted
+
+names_of_scale <- function(model) {
+  intersect(all.vars(model[["spread"]]$terms), names(model_of_scale(model)[["learnt"]]))
+}
+
+# A function that gives the frame of a scale's terms on some rows of the `data`, or on all. Nothing without such terms.
+# If these are other rows than the scale's own, then they have not been read yet, and `fitted` is its model.
+spread_frames <- function(spread, data, fitted = NULL, used = NULL, widths = NULL) {
+  if (!length(spread) || !length(labels(spread$terms))) return(NULL)
+  if (is.null(fitted)) {
+    return(function(rows = NULL) {
+      refusing(frame_of_data(spread$terms, data, subset = rows, na.action = stats::na.pass), type_notes(used))
+    })
+  }
+  uses <- uses_at_new_sites(fitted)
+  data <- read_as_fitted(fitted, data, uses[names(uses) %in% all.vars(spread$terms)], widths)
+  # A row that is dropped anyway may have a level that the fit lacks.
+  function(rows = NULL) {
+    if (is.null(rows)) return(frame_as_fitted(fitted, spread$terms, NULL, data))
+    frame_as_fitted(fitted, spread$terms, spread[["xlevels"]], data, rows)
+  }
+}
+
+# For such a function: the number of each row, or NA where a term has a gap.
+rows_with_scale <- function(frame_on) {
+  if (is.null(frame_on)) return(NULL)
+  is_complete <- stats::complete.cases(frame_on())
+  replace(seq_along(is_complete), !is_complete, NA)
+}
+
+# The scale, with the levels and the bases that its terms have in the `frame` of the rows that are fitted.
+learn_spread <- function(spread, frame) {
+  if (is.null(frame)) return(spread)
   spread$terms <- attr(frame, "terms")
   spread$xlevels <- stats::.getXlevels(spread$terms, frame)
   spread$contrasts <- attr(refusing(stats::model.matrix(spread$terms, frame)), "contrasts")
   learnt <- attr(spread$terms, "predvars")
+  # Nodes and records that know of no `scale_bases` go by this.
   if (!identical(learnt, attr(spread$terms, "variables"))) {
     spread$basis <- as_utf8(deparse1(learnt, control = "digits17"))
   }
   spread
 }
 
-# A column for each term that is sent, and a row for each of the `data`. Nothing if there is no such term.
-spread_matrix <- function(spread, data) {
-  if (is.null(spread) || !length(labels(spread$terms))) return(NULL)
-  frame <- refusing(stats::model.frame(spread$terms, data, na.action = stats::na.pass, xlev = spread[["xlevels"]]))
-  refusing(stats::.checkMFClasses(attr(spread$terms, "dataClasses"), frame))
-  refusing(stats::model.matrix(spread$terms, frame, contrasts.arg = spread[["contrasts"]]))[, -1, drop = FALSE]
+# A column for each term that is sent, and a row for each of the `frame`'s.
+spread_matrix <- function(spread, frame) {
+  if (!is.null(frame)) refusing(design_of(spread$terms, frame, NULL, spread[["contrasts"]]))[, -1, drop = FALSE]
 }
 
 # The model with a scale that has this `design` on its rows.

@@ -156,9 +156,9 @@ hold_out <- function(fit, fold, cluster, progress) {
   found <- data.frame(mean = numeric(length(fold)), variance = if (is.null(known)) 0 else known)
   nuggets <- rep_len(row_nuggets(fit), length(fold))
   for (held in split(seq_along(fold), fold)) {
-    rest <- list(columns = lapply(columns, `[`, -held), stacked = users_rows(fit$spatial)[-held])
     narrow <- narrowed(fit, held)
-    kriged <- run_kriging(narrow$fit, rest, lapply(columns, `[`, held), options, cluster, progress)
+    rest <- list(columns = lapply(columns, `[`, -held), stacked = users_rows(fit$spatial)[-held], mean = narrow[["mean"]])
+    kriged <- run_kriging(fit, rest, lapply(columns, `[`, held), options, cluster, progress)
     found$variance[held] <- found$variance[held] + nuggets[held] * if (is.null(kriged[["scale"]])) 1 else kriged$scale^2
     found[held, ] <- found[held, ] + gaussian_part(kriged)[c("mean", "variance")]
     found$variance[narrow$unknown] <- Inf
@@ -169,7 +169,7 @@ hold_out <- function(fit, fold, cluster, progress) {
   found
 }
 
-# The fit without each covariate that only the `held` rows tell from the terms before it, such as a level that the other rows
+# The fit's mean without each covariate that only the `held` rows tell from the terms before it, such as a level that the other rows
 # lack. And the rows that need those, and so are `unknown`.
 narrowed <- function(fit, held) {
   mean <- fit$spatial[["mean"]]
@@ -186,10 +186,10 @@ narrowed <- function(fit, held) {
       basis <- c(basis, list(rest / left))
     } else if (length(apart <- held[abs(rest[held]) > APART * size])) {
       unknown <- c(unknown, apart)
-      fit$spatial$mean$covariates <- I(setdiff(fit$spatial$mean$covariates, name))
+      mean$covariates <- I(setdiff(mean$covariates, name))
     }
   }
-  list(fit = fit, unknown = unknown)
+  list(mean = mean, unknown = unknown)
 }
 
 # A raster lists its cells row by row, and a matrix column by column.

@@ -1,5 +1,6 @@
 //! The JSON that the HTTP API reads and writes, shared by the node and the client.
 
+mod bases;
 pub mod client;
 mod cluster;
 mod conversions;
@@ -22,6 +23,7 @@ mod statistics;
 mod tokens;
 mod transform;
 
+pub use bases::*;
 pub use cluster::*;
 pub use datasets::*;
 pub use effects::*;

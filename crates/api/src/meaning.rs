@@ -1,18 +1,24 @@
 //! What a fit's parameters mean, and the one check of whether they mean the same for other data.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use covariance::{EFFECT_VARIANCE, Extension, Model, Role, slope_named};
-use geometry::Centre;
+use covariance::{EFFECT_VARIANCE, Extension, MOST_SCALE_TERMS, Model, Role, slope_named};
+use geometry::{Centre, longitudes};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::bases::{self, Bases, Basis, is_same_label, place_of_term};
 use super::{Error, Opaque, Transform, invalid, model_named};
 
 const UNCONVERGED: &str = "the fit has not converged, so this rests on estimates that may be far off; fit again, starting from them";
 const MOST_COLUMNS: usize = 100;
 /// Two units of length count as one if they differ by less than this share, as the two kinds of feet do.
 const SAME_UNIT: f64 = 1e-5;
+/// The mean of a term depends on the order of the rows by less than this share of its standard deviation,
+const SAME_CENTRE: f64 = 1e-10;
+/// plus this share of itself.
+const ROUNDED_CENTRE: f64 = 1e-14;
 
 /// A model and its data in the user's terms. A field that is left out is not known, or does not apply.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -67,6 +73,10 @@ pub struct Meaning {
     /// The terms whose coefficients vary over the map, in the order of `slope_variance`, `slope_variance2` and so on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub slopes: Vec<String>,
+    /// For each of those, what its variables have taken from the rows.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<BTreeMap<String, Basis>>)]
+    pub slope_bases: Vec<Bases>,
     /// The step between their knots.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub knots: Option<f64>,
@@ -76,9 +86,18 @@ pub struct Meaning {
     /// Their values where the scale is 1.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub scale_centre: Vec<f64>,
-    /// If a client made those from the data, as it does a spline's knots: any text that tells one such basis from another.
+    /// Their standard deviations. With those, two centres that differ only by rounding count as one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub scale_deviations: Vec<f64>,
+    /// What their variables have taken from the rows.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub scale_bases: BTreeMap<String, Basis>,
+    /// Any text that tells one basis of the whole scale from another. It is compared unless both records have `scale_bases`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scale_basis: Option<String>,
+    /// If any term reads the sites' longitude: the least and the greatest number that it has for that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub longitudes: Option<[f64; 2]>,
     /// Each variable above is a column, unless it is listed here with the columns that it is computed from, as in
     /// `{"log(zinc)": ["zinc"]}`.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
@@ -136,7 +155,14 @@ impl Meaning {
         let models = [self.model()?, to.model()?];
         let warnings = Vec::from_iter((self.converged == Some(false)).then(|| UNCONVERGED.into()));
         let mut transferred = Transferred { warnings, ..Transferred::default() };
-        for name in parameters {
+        // Many parameters share this one, which may have long expressions to compare.
+        let of_variances = LazyCell::new(|| {
+            self.other_pollutants(to).or_else(|| self.other_scale(to)).or_else(|| self.other_spread(to))
+        });
+        for (nth, name) in parameters.into_iter().enumerate() {
+            if nth == Model::MOST_PARAMETERS {
+                return Err(invalid("no covariance has so many parameters"));
+            }
             let role = match name {
                 _ if name.starts_with("nugget") => Role::Nugget,
                 _ if name == EFFECT_VARIANCE.name || slope_named(name).is_some() => Role::Effect,
@@ -155,9 +181,7 @@ impl Meaning {
                 }
                 Role::Variance | Role::Nugget | Role::Effect | Role::Scale(_) => {
                     transferred.scale_centre = self.scale_centre_for(to);
-                    self.other_pollutants(to)
-                        .or_else(|| self.other_scale(to))
-                        .or_else(|| self.other_spread(to))
+                    of_variances.clone()
                 }
                 Role::Shift => self.other_pollutants(to).or_else(|| self.other_scale(to)),
             };
@@ -175,7 +199,9 @@ impl Meaning {
 
     fn model(&self) -> Result<Model, Error> {
         let columns = self.expressions.values().map(Vec::len).max().unwrap_or(0);
-        if self.coordinates.len() > 3 || self.response.len() > 2 || columns > MOST_COLUMNS {
+        if self.scale.len() > MOST_SCALE_TERMS {
+            return Err(invalid(covariance::ScaleError::TooMany));
+        } else if self.coordinates.len() > 3 || self.response.len() > 2 || columns > MOST_COLUMNS {
             return Err(invalid(format!(
                 "a model has at most three coordinates and two responses, each from at most {MOST_COLUMNS} columns"
             )));
@@ -185,8 +211,28 @@ impl Meaning {
 
     /// The centre of its scale, in the order of the terms of another.
     fn scale_centre_for(&self, to: &Self) -> Vec<f64> {
-        let centre = |term| self.scale_centre.get(self.scale.iter().position(|it| it == term)?).copied();
+        let centre = |term: &String| self.scale_centre.get(place_of_term(term, &self.scale)?).copied();
         to.scale.iter().map(centre).collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// Whether that of its scale is this `centre`, but for rounding.
+    fn has_scale_centre(&self, centre: &[f64]) -> bool {
+        let is_near = |(term, (own, other)): (usize, (&f64, &f64))| {
+            let deviation = self.scale_deviations.get(term).unwrap_or(&0.0);
+            (own - other).abs() <= SAME_CENTRE * deviation + ROUNDED_CENTRE * own.abs()
+        };
+        self.scale_centre.len() == centre.len()
+            && self.scale_centre.iter().zip(centre).enumerate().all(is_near)
+    }
+
+    /// The middle of its numbers for the longitude. Its terms take any other site within half a turn of that.
+    pub fn meridian(&self) -> Option<f64> {
+        self.longitudes.map(|[west, east]| west.midpoint(east))
+    }
+
+    /// Whether a term that has a parameter reads the longitude.
+    pub fn has_parameter_of_longitude(&self) -> bool {
+        self.slope_bases.iter().chain([&self.scale_bases]).any(reads_longitude)
     }
 
     // Each of the following describes a mismatch, if there is one.
@@ -260,16 +306,20 @@ impl Meaning {
             [] => "no scale".into(),
             terms => format!("the scale `{}`", terms.join(", ")),
         };
-        let (centre, bases) =
-            (self.scale_centre_for(to), self.scale_basis.as_ref().zip(to.scale_basis.as_ref()));
-        if self.scale.len() != to.scale.len() || self.scale.iter().any(|term| !to.scale.contains(term)) {
+        let centre = self.scale_centre_for(to);
+        let has_bases = !self.scale_bases.is_empty() && !to.scale_bases.is_empty();
+        let whole = self.scale_basis.as_ref().zip(to.scale_basis.as_ref()).filter(|_| !has_bases);
+        let is_lacking = |term: &String| place_of_term(term, &to.scale).is_none();
+        if let Some(mismatch) = self.other_terms(&self.scale_bases, to, &to.scale_bases) {
+            Some(mismatch)
+        } else if self.scale.len() != to.scale.len() || self.scale.iter().any(is_lacking) {
             Some(format!("the fit has {}, and this model has {}", named(self), named(to)))
-        } else if bases.is_some_and(|(own, other)| own != other) {
+        } else if whole.is_some_and(|(own, other)| own != other) {
             Some(format!(
                 "the terms of {} were made from the fit's own rows, and these give others",
                 named(self)
             ))
-        } else if !centre.is_empty() && !to.scale_centre.is_empty() && centre != to.scale_centre {
+        } else if !centre.is_empty() && !to.scale_centre.is_empty() && !to.has_scale_centre(&centre) {
             Some(format!(
                 "the fit has the `scale_centre` {centre:?}, and this model has {:?}",
                 to.scale_centre
@@ -311,7 +361,23 @@ impl Meaning {
         let steps = self.knots.zip(to.knots).filter(|(own, other)| own != other);
         let knots =
             steps.map(|(own, other)| format!("the fit's knots were {own} apart, and these are {other}"));
-        knots.or_else(|| self.other_distances(to))
+        let terms = || self.other_terms(self.slope_bases.get(place)?, to, to.slope_bases.get(place)?);
+        knots.or_else(|| self.other_distances(to)).or_else(terms)
+    }
+
+    /// Terms with the same names have other numbers: those with the fit's `own` bases, and those with the `others`.
+    fn other_terms(&self, own: &Bases, to: &Self, others: &Bases) -> Option<String> {
+        bases::mismatch(own, others).or_else(|| {
+            let (meridian, ends) = (self.meridian().filter(|_| reads_longitude(own))?, to.longitudes?);
+            let ([west, east], [least, most]) = (self.longitudes?, ends);
+            let is_turned = |lon: f64| !(west..=east).contains(&lon) && longitudes::nearest(lon, meridian) != lon;
+            ends.into_iter().any(is_turned).then(|| {
+                format!(
+                    "the fit's terms have longitudes from {west} to {east}, and some of these, from {least} to {most}, \
+                     are a turn away"
+                )
+            })
+        })
     }
 
     /// Some variables are computed otherwise. Their columns may have other names.
@@ -339,6 +405,10 @@ impl Meaning {
     }
 }
 
+fn reads_longitude(bases: &Bases) -> bool {
+    bases.values().any(|basis| basis.reads_longitude)
+}
+
 fn other_family([own, other]: &[Model; 2]) -> Option<String> {
     let [own, other] = [own, other].map(|model| model.family().name());
     (own != other).then(|| format!("the fit has the covariance {own}, and this model has {other}"))
@@ -356,13 +426,6 @@ fn is_reordered(own: &[String], others: &[String]) -> bool {
         !others.get(place).is_some_and(is_it) && others.iter().any(is_it)
     };
     own.iter().enumerate().any(has_moved)
-}
-
-/// Clients spell numbers and truth values in their own ways.
-fn is_same_label(one: &str, other: &str) -> bool {
-    let number = |text: &str| text.trim().parse::<f64>().ok();
-    one.trim().to_lowercase() == other.trim().to_lowercase()
-        || number(one).is_some_and(|it| Some(it) == number(other))
 }
 
 #[cfg(test)]
@@ -416,5 +479,46 @@ mod tests {
         ] {
             assert_eq!(refused(&changes), expected, "{changes}");
         }
+    }
+
+    #[test]
+    fn a_term_with_a_parameter_must_have_the_numbers_that_it_had_in_the_fit() {
+        let fit = json!({
+            "scale": ["(lon)", "kind=b"], "scale_centre": [260.0, 1e-17], "scale_deviations": [10, 0.5],
+            "scale_bases": {"lon": {"reads_longitude": true}, "kind": {"levels": ["a", "b"]}}, "longitudes": [240, 280],
+            "slopes": ["scale(h)", "g"],
+            "slope_bases": [{"scale(h)": {"learnt": "1", "rows": "x"}}, {"g": {"settings": {"the unit": "m"}}}],
+        });
+        let names = ["range", "variance", "slope_variance", "slope_variance2"];
+        for (field, value, expected) in [
+            ("/scale/0", json!("lon"), &[][..]),
+            ("/scale_centre/1", json!(-2e-17), &[]),
+            ("/scale_centre/1", json!(1e-6), &names[1..]),
+            ("/scale_bases/kind/levels/0", json!("A"), &[]),
+            ("/scale_bases/kind/levels/0", json!("c"), &names[1..]),
+            ("/longitudes", json!([200, 300]), &[]),
+            ("/longitudes", json!([-120, -80]), &names[1..]),
+            ("/slope_bases/0/scale(h)/learnt", json!("1.0000000000000002"), &[]),
+            ("/slope_bases/0/scale(h)/rows", json!("y"), &[]),
+            ("/slope_bases/0/scale(h)", json!({"learnt": "2", "rows": "y"}), &["slope_variance"]),
+            ("/slope_bases/0/scale(h)", json!({"rows": "y"}), &["slope_variance"]),
+            ("/slope_bases/1/g/settings/the unit", json!("km"), &["slope_variance2"]),
+        ] {
+            let mut other = fit.clone();
+            *other.pointer_mut(field).unwrap() = value.clone();
+            let [fit, other] = [fit.clone(), other].map(|it| serde_json::from_value::<Meaning>(it).unwrap());
+            let refused =
+                Vec::from_iter(names.into_iter().filter(|name| fit.transfer([*name], &other).is_err()));
+            assert_eq!(refused, expected, "{field}: {value}");
+        }
+    }
+
+    #[test]
+    fn more_terms_or_parameters_than_any_model_has_are_refused() {
+        let (plain, long) =
+            (Meaning::default(), Meaning { scale: vec!["a".into(); 9], ..Meaning::default() });
+        assert!(long.transfer(["range"], &long).is_err());
+        assert!(plain.transfer(["range"; Model::MOST_PARAMETERS], &plain).is_ok());
+        assert!(plain.transfer(["range"; Model::MOST_PARAMETERS + 1], &plain).is_err());
     }
 }

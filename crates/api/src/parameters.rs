@@ -8,7 +8,7 @@ use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
-use super::{Error, Transform, invalid};
+use super::{Error, Transform, invalid, place_of_term};
 
 /// Values of parameters, by name. `GET /v1/covariances` lists the names; those of the Matérn covariance are
 /// `variance`, `range`, `smoothness` and `nugget`.
@@ -55,6 +55,14 @@ pub fn with_scale(model: Model, terms: &[String], centre: &[f64]) -> Result<Mode
     }
     let ordered = model.with_scale(terms).and_then(|it| it.with_all(Parameters::from(&model).iter()));
     ordered.and_then(|it| it.with_scale_centre(centre)).map_err(invalid)
+}
+
+/// The same model, with each term of its scale named as it is among these `terms`, which may have other brackets.
+pub fn with_scale_named(model: Model, terms: &[String]) -> Result<Model, Error> {
+    let renamed = |own| place_of_term(own, terms).map_or(own, |place| terms[place].as_str());
+    let terms = Vec::from_iter(model.scale_terms().map(renamed));
+    let named = model.with_scale(&terms).map_err(invalid)?;
+    named.with_all(named.names().zip(model.values().iter().copied())).map_err(invalid)
 }
 
 /// What a `covariance` field says of this model: nothing, if that is the default.

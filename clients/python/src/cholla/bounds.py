@@ -19,6 +19,8 @@ EARTH_RADIUS_KM = 6371.0
 # The median of the square of a standard normal variable.
 MEDIAN_SQUARE = 0.455
 SAMPLED_GAPS = 1000
+# The cluster refuses a scale beyond the exponential of this.
+MOST_EXPONENT = 100
 
 
 def by_name(
@@ -50,6 +52,11 @@ def by_name(
     # A term's standard deviation may change the scale by a factor of e^2 at most. A local term is a logarithm already.
     terms = data.spread.names if data.spread else []
     most = {f"scale_{term}": 2 / table[term].std() if term in table else 2.0 for term in terms}
+    # The variances are those at the centre. Away from the terms' means, the scale alone can make them that much larger or smaller.
+    centres = zip(terms, data.spread.centre if data.spread else (), strict=True)
+    aside = sum(most[f"scale_{term}"] * abs(table[term].mean() - centre) for term, centre in centres if term in table)
+    widening = np.exp(2 * min(aside, MOST_EXPONENT)) if aside > 1e-6 else 1
+    found |= {name: (least / widening, greatest * widening) for name, (least, greatest) in found.items() if re.search("variance|nugget", name)}
     return found | {name: (-it, it) for name, it in most.items()}
 
 

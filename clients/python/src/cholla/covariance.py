@@ -1,8 +1,9 @@
 """Covariances and their parameters. The cluster says which exist, so a new one needs no change here."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from functools import cached_property
+from numbers import Real
 from operator import length_hint
 from types import MappingProxyType
 from typing import Any, Self, TypeAlias
@@ -143,6 +144,13 @@ class Covariance:
             *most, last = self.names
             raise InvalidInput(f"give {', '.join(most)} and {last}, by name or in order: {point!r}") from None
         return parameters
+
+    def named(self, point: Point) -> dict[str, float]:
+        """The numbers of a point by name, even if they are not just this covariance's. Nothing if it is no point at all."""
+        given: Any = point._asdict() if isinstance(point, Parameters) else point
+        is_named = isinstance(given, Mapping) or (isinstance(given, pd.Series) and given.index.inferred_type == "string")
+        pairs = dict(given).items() if is_named else zip(self.names, given if isinstance(given, Collection) else (), strict=False)
+        return {name: float(value) for name, value in pairs if isinstance(value, Real)}
 
     def allows(self, parameters: Parameters) -> bool:
         """Whether every value is in its parameter's domain."""

@@ -1,5 +1,6 @@
 """The user's data, and how it and new sites become the columns that the cluster reads."""
 
+import copy
 from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import replace
@@ -9,7 +10,8 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import cells, longitudes, operands, pollutants
+from . import bases, cells, longitudes, operands, pollutants
+from .bases import Bases, Learnt, Variable
 from .bodies import Parts
 from .cells import Use
 from .errors import InvalidInput
@@ -18,7 +20,7 @@ from .marks import SENT, Marks
 from .reader import as_text
 from .sites import EUCLIDEAN, GEOGRAPHIC, Axes, as_coordinates
 from .sources import DEGREES, Source
-from .spread import RESPONSE, Spread
+from .spread import RESPONSE, Centre, Spread
 from .table import complete_rows, numeric
 from .terms import Columns, Formula
 
@@ -45,28 +47,91 @@ class Data:
     """
 
     spread: Spread | None = None
+    # If its terms are those of a fit on other rows: the middle of that fit's longitudes, and its names for the scale's terms.
+    _meridian: float | None = None
+    _names_of_scale: Sequence[str] = ()
 
     def __init__(
         self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks, spread: Spread | None = None
     ) -> None:
         self.marks = marks
-        self.frame, self.sites, self.axes, self.terms = frame, numeric(sites), axes, terms
-        self.values = terms.learn(frame)
-        self.covariates = list(terms.design(frame).columns)
+        self.frame, self.sites, self.axes, self.terms = _without_unused_categories(frame), numeric(sites), axes, terms
+        if spread and (shared := set(spread.terms.predictors) & set(terms.response)):
+            raise InvalidInput(f"{shared.pop()!r} is what the model explains, so it cannot be in `scale`; use `local(KM)`")
+        self._learn(spread, Learnt(), Learnt())
+
+    def _learn(self, spread: Spread | None, of_mean: Learnt, of_scale: Learnt) -> None:
+        frame, self.spread = self._turned(self.frame), None
+        self.values = self.terms.learn(frame, of_mean)
+        self.covariates = list(self.terms.design(frame).columns)
         if spread:
-            if shared := set(spread.terms.predictors) & set(terms.response):
-                raise InvalidInput(f"{shared.pop()!r} is what the model explains, so it cannot be in `scale`; use `local(KM)`")
-            spread.learn(frame, self._columns(self.sites, frame, of_new_sites=False), RESERVED)
+            spread.learn(frame, self._columns(self.sites, self.frame, of_new_sites=False), RESERVED, of_scale)
             self.spread = spread
+
+    def with_terms_of(self, fit: Mapping[str, Any], slopes: Sequence[str], centre: Centre, places: bases.Places) -> "Data":
+        """The same rows, with the bases that the record of a `fit` has for the scale and the `slopes`, as far as these
+        rows can take them. The scale is 1 at the `centre`."""
+        frame, data = self._turned(self.frame), copy.copy(self)
+        of_scale, of_slopes, state = fit.get("scale_bases", {}), fit.get("slope_bases", []), dict[str, Any]()
+        # A level without rows would leave the mean a coefficient that nothing determines, so a slope keeps no levels.
+        for slope, of_slope in zip(slopes, of_slopes, strict=False):
+            state |= bases.to_keep(of_slope, self.terms.variables(frame, slope), places).state
+        if any(it.get("reads_longitude") for each in (of_scale, *of_slopes) for it in each.values()):
+            data._meridian = sum(fit["longitudes"]) / 2
+        data.terms, data._names_of_scale = copy.copy(self.terms), fit.get("scale", ())
+        kept = bases.to_keep(of_scale, self.spread.terms.variables(frame), places) if self.spread else Learnt()
+        data._learn(self.spread and self.spread.unlearnt(centre), Learnt(state=state), kept)
+        return data
+
+    def record_of_terms(self, slopes: Sequence[str]) -> dict[str, Any]:
+        """The fields of a fit's record that say what the scale and the `slopes` are on these rows."""
+        frame, longitude = self._turned(self.frame), self._longitude
+
+        def of_slope(name: str) -> Bases:
+            variables: list[Variable] = self.terms.variables(frame, name)
+            return bases.described([replace(it, levels=()) if it.has_indicators else it for it in variables], frame, longitude)
+
+        record: dict[str, Any] = {"slope_bases": of_slopes if any(of_slopes := list(map(of_slope, slopes))) else None}
+        if longitude in self.predictors:
+            record["longitudes"] = [float(frame[longitude].min()), float(frame[longitude].max())]
+        if spread := self.spread:
+            record |= {"scale": spread.names, "scale_centre": spread.centre, "scale_basis": spread.basis}
+            record["scale_deviations"] = spread.terms.design(frame).std(ddof=0).tolist()
+            record["scale_bases"] = bases.described(spread.terms.variables(frame), frame, longitude)
+        return {field: it for field, it in record.items() if it}
+
+    @property
+    def _longitude(self) -> str | None:
+        """The column of the sites' longitude, if the model reads it."""
+        name = self.sites.columns[0]
+        return name if self.axes.geographic and name in self.frame and self._is_coordinate(name) else None
+
+    def _turned(self, frame: pd.DataFrame) -> pd.DataFrame:
+        """Some rows, with the numbers for the longitude that a fit's terms had."""
+        if self._meridian is None or (name := self._longitude) is None:
+            return frame
+        turned = longitudes.nearest(frame[name], self._meridian)
+        return frame if (turned == frame[name]).all() else frame.assign(**{name: turned})
+
+    @property
+    def all_terms(self) -> list[Columns | Formula]:
+        """Those of the mean, and of any scale."""
+        return [self.terms, *([self.spread.terms] if self.spread else [])]
 
     @property
     def predictors(self) -> list[str]:
         """The columns that the mean and the scale are made of."""
-        return list(dict.fromkeys(self.terms.predictors + (self.spread.terms.predictors if self.spread else [])))
+        return list(dict.fromkeys(name for terms in self.all_terms for name in terms.predictors))
 
     def _uses_of_new_sites(self, marks: Marks) -> dict[str, set[Use]]:
-        of_scale = self.spread.uses() if self.spread else []
-        return _by_column([*self.terms.uses(of_new_sites=True), *of_scale, *marks.uses(of_new_sites=True)])
+        return _by_column([use for each in (*self.all_terms, marks) for use in each.uses(of_new_sites=True)])
+
+    def _labels(self, name: str, cells: "pd.Series[Any]") -> "pd.Series[Any]":
+        """The data's `cells` in a column. A factor of a fit's scale may have further levels, if nothing else needs rows of those."""
+        is_of_scale_alone = self._names_of_scale and name not in [*self.terms.predictors, *self.marks.columns(of_new_sites=True).values()]
+        if not (self.spread and is_of_scale_alone and len(levels := self.spread.terms.levels_of(name))):
+            return cells
+        return pd.Series(pd.Categorical(levels, levels) if cells.dtype == "category" else levels, name=name)
 
     @property
     def sent_covariates(self) -> list[str]:
@@ -74,7 +139,7 @@ class Data:
         taken, sent = RESERVED | {SENT[role] for role in self.marks.columns()}, []
         for covariate in self.covariates:
             name = str(covariate).strip()
-            while name.lower() in taken or name in sent:
+            while name.lower() in taken or name in sent or name in self._names_of_scale:
                 name = f"({name})"
             sent.append(name)
         return sent
@@ -122,16 +187,17 @@ class Data:
             column = sites[name] if name in own else read[name]
             if name in own and name == sites.columns[0] and self.axes.geographic:
                 # New sites may have longitudes from -180 or from 0, whatever the data's are.
-                column = longitudes.nearest(column, (self.sites[name].min() + self.sites[name].max()) / 2)
+                middle = (self.sites[name].min() + self.sites[name].max()) / 2
+                column = longitudes.nearest(column, middle if self._meridian is None else self._meridian)
             arrays[name] = column.array
         frame = pd.DataFrame(arrays, sites.index)
         complete = complete_rows([sites, frame], "are predicted as NaN")
         rows = self.marks.zoned_alike(frame[complete], self.frame).copy()
         for name, use in uses.items():
-            rows[name] = cells.matched(rows[name], data[name], use, source.reader, is_open=name not in known).array
+            rows[name] = cells.matched(rows[name], self._labels(name, data[name]), use, source.reader, is_open=name not in known).array
         for name, width in widths.items():
             rows[name] = operands.spelt(rows[name], width)
-        for terms in (it for it in (self.terms, self.spread and self.spread.terms) if isinstance(it, Formula)):
+        for terms in (it for it in self.all_terms if isinstance(it, Formula)):
             terms.check_is_by_row()
             # Where the data had numbers, truth values would be computed with in half precision.
             truths = [name for name in rows.select_dtypes(bool) if self.frame[name].dtype.kind in "iuf"]
@@ -147,9 +213,17 @@ class Data:
     def _columns(self, sites: pd.DataFrame, frame: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:
         given = self.marks if self.marks.effects in frame.columns else replace(self.marks, effects=None)
         marks = given.sent(frame, self.frame, of_new_sites=of_new_sites)
+        frame = self._turned(frame)
         numbers = pd.concat([it.reset_index(drop=True) for it in (sites, marks, self.terms.design(frame))], axis=1)
         numbers = numbers.set_axis([*self.axes.sent, *marks.columns, *self.sent_covariates], axis=1)
         return self.spread.added_to(numbers, frame) if self.spread else numbers
+
+
+def _without_unused_categories(frame: pd.DataFrame) -> pd.DataFrame:
+    frame = frame.copy(deep=False)
+    for name in frame.select_dtypes("category"):
+        frame[name] = frame[name].cat.remove_unused_categories()
+    return frame
 
 
 def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:
@@ -184,8 +258,9 @@ def prepare(
     uses = _by_column([*terms.uses(), *(spread.uses() if spread else []), *marks.uses()])
     # The value is a measurement, however it is written.
     typed = {name for name, use in uses.items() if Use.OPERAND in use and [name] != terms.response}
-    if isinstance(terms, Formula):
-        terms.check_what_is_taken_out()
+    formulas = [it for it in (terms, spread and spread.terms) if isinstance(it, Formula)]
+    for formula in formulas:
+        formula.check_what_is_taken_out()
     if pair:
         # Each is read as a column of its own, since a code for gaps stands apart only from its own pollutant's numbers.
         uses = {name: {Use.NUMBER} for name in pair} | {name: it for name, it in uses.items() if name not in ("value", pollutants.COLUMN)}
@@ -211,8 +286,6 @@ def prepare(
     data = Data(frame, sites, found, terms, marks, spread)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]
-    if isinstance(terms, Formula):
-        terms.check_arithmetic(data.frame, lambda: cells.as_written(source, dated, rows))
-    if spread and isinstance(spread.terms, Formula):
-        spread.terms.check_arithmetic(data.frame.assign(**{RESPONSE: 0.0}), lambda: cells.as_written(source, dated, rows))
+    for formula in formulas:
+        formula.check_arithmetic(data.frame.assign(**{RESPONSE: 0.0}), lambda: cells.as_written(source, dated, rows))
     return data, rows, total - int(np.count_nonzero(np.bincount(rows)))

@@ -77,7 +77,7 @@ class Fit:
         """The cluster's record of what the parameters mean. They carry it, and another model checks it before it uses them."""
         # Its model has the same numbers, in this user's terms. That also serves a fit of an earlier release, which has no record.
         known = {name: self._json[name] for name in ("centre", "converged") if name in self._json}
-        return dict(self._json.get("meaning", {}) | self.model._meaning | known)
+        return dict(self._json.get("meaning", {}) | self.model._record | known)
 
     @property
     def notes(self) -> list[str]:

@@ -4,7 +4,7 @@
 digits of an estimate, so the session looks its record up by those.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -27,7 +27,7 @@ class Transferred:
     scale_centre: list[float] | None = None
 
 
-def of_data(data: Data) -> Meaning:
+def of_data(data: Data, slopes: Sequence[str]) -> Meaning:
     """The part of a record that only the client knows: what the user's columns are."""
     axes, marks, levels = data.axes, data.marks, [str(level) for level in data.marks.nugget_levels(data.frame)]
     columns, expression = [str(name) for name in data.terms.response], data.terms.response_expression
@@ -39,9 +39,7 @@ def of_data(data: Data) -> Meaning:
     meaning |= {role: str(name) for role, name in marks.columns().items() if role != "pollutant"}
     if marks.time is not None:
         meaning["dated"] = data.frame[marks.time].dtype.kind == "M"
-    if spread := data.spread:
-        meaning |= {"scale": spread.names, "scale_centre": spread.centre}
-        meaning |= {"scale_basis": spread.basis} if spread.basis else {}
+    meaning |= data.record_of_terms(slopes)
     if marks.pollutant:
         return meaning | {"response": levels}
     meaning |= {"response": [expression], "expressions": {expression: columns}} if expression else {"response": columns}
@@ -61,6 +59,20 @@ def remember_as_typed(values: Mapping[str, float]) -> None:
     """A fit will give these back among its estimates."""
     for pair in values.items():
         _of_estimates.setdefault(pair, None)
+
+
+def with_other_terms(values: Mapping[str, Any], carried: Mapping[str, Meaning], own: Meaning) -> Meaning | None:
+    """The record of the fit that some `values` are from, if its scale or its slopes had other bases than the model `own`."""
+
+    def terms(meaning: Meaning) -> Any:
+        return [meaning.get(field) for field in ("scale_bases", "slope_bases", "longitudes")]
+
+    names = [name for start in ("scale_", "slope_variance", "variance") for name in values if str(name).startswith(start)]
+    known = ([carried[name]] if name in carried else _of_estimates.get((name, values[name])) for name in names)
+    records = next(filter(None, known), None)
+    if not records or not any(terms(own)[:2]) or terms(own) in map(terms, records):
+        return None
+    return records[0]
 
 
 def transfer(

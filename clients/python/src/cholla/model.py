@@ -31,7 +31,7 @@ from .records import Estimates, Evaluation, Information, Interval, Method, Preci
 from .series import progress_bar
 from .sites import EUCLIDEAN, GEOGRAPHIC, are_east_and_north, cells_at, hint_north_first, is_geographic
 from .sources import Source, Table
-from .spread import Spread, columns_sought
+from .spread import Centre, Spread, columns_sought
 from .table import by_row, floats, naming_rows
 from .terms import names_in
 from .validation import Validation, deal, hold_out
@@ -151,7 +151,7 @@ class Model:
         slopes: Sequence[str] = (),
         knots: float | None = None,
         scale: str | Sequence[str] | None = None,
-        scale_centre: Sequence[float] | None = None,
+        scale_centre: Centre = None,
         time: str | Sequence[str] | None = None,
         centre: Sequence[float] | None = None,
         covariates: Sequence[str] = (),
@@ -195,7 +195,7 @@ class Model:
         scale = scale if isinstance(scale, str) else columns_sought(scale) or None
         if scale_centre is not None and not scale:
             raise errors.InvalidInput("`scale_centre` needs a `scale`")
-        spread = Spread(scale, source.frame, scale_centre) if scale else None
+        spread = Spread(scale, source.frame, scale_centre, source.geometry) if scale else None
         with naming_rows(source.is_counted):
             prepared, kept, dropped = prepare(source, terms, marks, drop_missing, pair, spread, names=coordinates, geographic=geographic, crs=crs)
         source.print_ranges(prepared.frame.columns)
@@ -203,10 +203,7 @@ class Model:
         self._pair_rows = kept if marks.pollutant else None
         self._is_indexed = isinstance(data, pd.DataFrame)
         cluster = cluster or default_cluster()
-        further: dict[str, Any] = {"transform": transform, "nuggets": len(marks.nugget_levels(prepared.frame)), "slopes": len(slopes)}
-        further |= {"scale": "\n".join(spread.names)} if spread else {}
-        besides = f"?{query}" if (query := urlencode({name: it for name, it in further.items() if it})) else ""
-        described = cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
+        described = _described(cluster, covariance, transform, prepared, slopes)
         value, listed = terms.response[0] if value is None else value, [] if pair else listed
         centre = None if centre is None else [float(degrees) for degrees in centre]
         spec = Spec(value, listed, intercept, described, reml, precision, method, dropped, product, centre, effects, transform, options)
@@ -383,7 +380,7 @@ class Model:
         self._raise_if_failed(json)
         names = list(self._parameters(parameters)._fields)
         return Evaluation(
-            parameters=self._labelled(Parameters(**json["parameters"]), self._meaning),
+            parameters=self._labelled(Parameters(**json["parameters"]), self._record),
             **{name: json[name] for name in ("loglik", "logdet", "quadratic", "error_bound")},
             coefficients=Estimates.from_json(json.get("coefficients"), self.coefficient_names),
             report=json["report"],
@@ -504,7 +501,7 @@ class Model:
             **self._marks,
             "covariance": self.covariance.name,
             "name": str(self._spec.value),
-            "data": {"meaning": self._meaning},
+            "data": {"meaning": self._record},
             "fixed": fixed,
             "start": {name: float(value) for name, value in ({} if start is None else start).items()},
             "standard_errors": standard_errors,
@@ -593,16 +590,16 @@ class Model:
         An `interval` for the "field", or for a new "measurement", adds `lower` and `upper` with the probability `level`.
         `missing` and `reading` are by default those of the model.
         """
-        source = self._source(sites, covariates, options_of(missing, reading))
+        source, model = self._source(sites, covariates, options_of(missing, reading)), self._with_terms_of(parameters)
         with naming_rows(source.is_counted):
-            located, marks, columns, complete = self._data.new_sites(source)
-        request, cautions = self._request_for_map(parameters, precision)
+            located, marks, columns, complete = model._data.new_sites(source)
+        request, cautions = model._request_for_map(parameters, precision)
         if interval is not None:
             request |= {"interval": interval, "level": level}
         source.print_ranges(self._data.predictors)
         if draws:
             request |= {"draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
-        kriged = self._with_data(lambda it: krige(it, request, columns, progress))
+        kriged = model._with_data(lambda it: krige(it, request, columns, progress))
         rows = np.full((len(complete), 2 + draws), np.nan)
         rows[complete] = kriged.rows
         further: dict[str, Any] = {name: np.full(len(complete), np.nan) for name in kriged.further}
@@ -665,14 +662,14 @@ class Model:
             draws: What the errors are from; by default 200, or as many as the sites allow.
         """
         scales.check(self._data.terms.transformed_response, scale, scales.OF_REGIONS)
-        source = self._source(sites, None, {})
+        source, model = self._source(sites, None, {}), self._with_terms_of(parameters)
         with naming_rows(source.is_counted):
-            new, uses = self._data.new_sites(source), [(labels, cells.Use.FACTOR), (weights, cells.Use.NUMBER)]
+            new, uses = model._data.new_sites(source), [(labels, cells.Use.FACTOR), (weights, cells.Use.NUMBER)]
             names, shares = (regions.by_site(*it, source, new, isinstance(sites, pd.DataFrame)) for it in uses)
-        request, cautions = self._request_for_map(parameters, "mixed")
+        request, cautions = model._request_for_map(parameters, "mixed")
         request |= {"regions": regions.COLUMNS | {"percentile": percentile}}
         request |= {"limit": limit, "draws": draws, "seed": secrets.randbits(32) if seed is None else seed}
-        found = regions.predict(lambda rows: self._with_data(lambda it: krige(it, request, rows, progress)), new, names, shares)
+        found = regions.predict(lambda rows: model._with_data(lambda it: krige(it, request, rows, progress)), new, names, shares)
         return errors.marked(found, cautions)
 
     def validate(
@@ -699,7 +696,8 @@ class Model:
                 site's rows. It excludes folds, and takes an evaluation for each of a few rounds.
             by: A column of the data, or a label for each row. The result's `by` has the scores of each level.
         """
-        sites, (request, cautions) = self._data.sites, self._request_for_map(parameters, "mixed")
+        model = self._with_terms_of(parameters)
+        sites, (request, cautions) = self._data.sites, model._request_for_map(parameters, "mixed")
         if screen:
             request |= {"screen": 4 if screen is True else screen}
         labels = None if groups is None else self._labels(groups)
@@ -707,7 +705,7 @@ class Model:
         scored_by, places = None if by is None else self._labels(by), sites.iloc[first_alike, :2].to_numpy(float)
         if scored_by is not None and len(scored_by) != len(sites):
             raise errors.InvalidInput(f"`by` must have a label for each of the {len(sites)} rows")
-        rows, by_site = self._with_data(lambda it: hold_out(it, request, self._data.table(), dealt, progress))
+        rows, by_site = model._with_data(lambda it: hold_out(it, request, model._data.table(), dealt, progress))
         sites = sites.rename(columns={name: f"({name})" for name in rows.columns})
 
         def located(rows: pd.DataFrame, places: NDArray[np.float64] | None) -> Validation:
@@ -737,6 +735,8 @@ class Model:
                 raise errors.InvalidInput(f"a saved model lacks the column {groups!r}; give a label for each row")
             return self._data.frame[groups]
         source, kept = self._table
+        if source.is_file and groups not in source.frame:
+            groups = next(iter(source.reader.spellings(source.frame.columns, [groups])), groups)
         return cells.of_data(source, [(groups, {cells.Use.FACTOR})])[0].iloc[kept]
 
     def grid(self, size: int | tuple[int, int] = 100, bounds: Sequence[float] | None = None) -> pd.DataFrame:
@@ -768,12 +768,25 @@ class Model:
         )
 
     @cached_property
-    def _meaning(self) -> meanings.Meaning:
+    def _record(self) -> meanings.Meaning:
         """What its parameters mean. It asks no cluster, so that a saved fit can be loaded without one."""
         name, centre = self.covariance.name, self._spec.centre
         model: meanings.Meaning = {"covariance": None if name == "matern" else name, "transform": self.transform, "centre": centre and list(centre)}
         model |= {"slopes": [str(it) for it in self._spec.slopes], "knots": self._spec.knots}
-        return meanings.of_data(self._data) | {field: it for field, it in model.items() if it}
+        return meanings.of_data(self._data, self._spec.slopes) | {field: it for field, it in model.items() if it}
+
+    def _with_terms_of(self, point: Point) -> Self:
+        """The model whose scale and slopes have the levels, the knots and the longitudes of the fit that a `point` is from."""
+        carried = point._meanings if isinstance(point, Parameters) else {}
+        if (fit := meanings.with_other_terms(self.covariance.named(point), carried, self._record)) is None:
+            return self
+        centre = self.scale_centre if self._is_scale_centred else None
+        places = Reader(self.cluster, self._spec.reading or {}).places
+        data = self._data.with_terms_of(fit, self._spec.slopes, centre, places)
+        described = _described(self.cluster, self.covariance.name, self.transform, data, self._spec.slopes)
+        model = self._assemble(data, replace(self._spec, covariance=described), self.cluster)
+        model._table, model._is_centred, model._is_scale_centred = self._table, self._is_centred, self._is_scale_centred
+        return model
 
     def _labelled(self, parameters: Parameters, meaning: meanings.Meaning) -> Parameters:
         parameters._levels, parameters._meanings = tuple(self.nugget_levels), dict.fromkeys(parameters._fields, meaning)
@@ -786,11 +799,15 @@ class Model:
         """The point as one of this model. It is refused if it is from a fit in which it meant something else."""
         named = point._asdict() if isinstance(point, Parameters) else point
         named = self._by_label(named) if isinstance(named, Mapping) else named
+        carried = point._meanings if isinstance(point, Parameters) else {}
+        # A scale with other levels has other parameters, and the cluster can say which levels those are.
+        if isinstance(named, Mapping) and (lacking := [it for it in named if str(it).startswith("scale_") and it not in self.covariance.names]):
+            self._check({name: named[name] for name in lacking}, carried, movable)
         parameters = self.covariance.parameters(named)
         nuggets = {name: it for name, it in named.items() if isinstance(it, Nugget)} if isinstance(named, Mapping) else {}
         values = parameters._asdict() | nuggets
-        transferred = self._check(values, point._meanings if isinstance(point, Parameters) else {}, movable)
-        parameters._meanings = dict.fromkeys(parameters._fields, self._meaning)
+        transferred = self._check(values, carried, movable)
+        parameters._meanings = dict.fromkeys(parameters._fields, self._record)
         return parameters, transferred
 
     def _some_parameters(self, given: Mapping[str, float] | None) -> dict[str, float]:
@@ -807,7 +824,7 @@ class Model:
             to = {field: it for field, it in question["to"].items() if field not in unchecked}
             return self.cluster.request("POST", "/v1/transfers", question | {"to": to})
 
-        transferred = meanings.transfer(values, carried, self._meaning, ask)
+        transferred = meanings.transfer(values, carried, self._record, ask)
         for warning in transferred.warnings:
             errors.warn(warning, errors.FitWarning)
         return transferred
@@ -846,6 +863,14 @@ class Model:
         own, transferred = self._transfer(parameters, movable=movable)
         centres = {"centre": transferred.centre, "scale_centre": transferred.scale_centre}
         return self._request(own, precision) | {name: it for name, it in centres.items() if it}, transferred.warnings
+
+
+def _described(cluster: Cluster, covariance: str, transform: Transform | None, data: Data, slopes: Sequence[str]) -> Any:
+    """The cluster's description of a covariance, with the parameters that it has for this `data`."""
+    further: dict[str, Any] = {"transform": transform, "nuggets": len(data.marks.nugget_levels(data.frame)), "slopes": len(slopes)}
+    further |= {"scale": "\n".join(data.spread.names)} if data.spread else {}
+    besides = f"?{query}" if (query := urlencode({name: it for name, it in further.items() if it})) else ""
+    return cluster.request("GET", f"/v1/covariances/{quote(covariance, safe='')}{besides}")
 
 
 def _own_names(array: Any, usual: list[str], pattern: str) -> list[str]:

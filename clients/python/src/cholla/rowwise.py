@@ -31,8 +31,12 @@ STATEFUL = ("C", "center", "scale", "standardize", "poly", "bs", "cc", "cr", "cs
 ACROSS_ROWS = ("cat", "get_dummies", "freq", "tz_localize")
 
 
+def is_by_row(tree: ast.expr, columns: Collection[str]) -> bool:
+    return _Syntax(columns).is_by_row(tree)
+
+
 def check(tree: ast.expr, text: str, columns: Collection[str]) -> None:
-    if not _Syntax(columns).is_by_row(tree):
+    if not is_by_row(tree, columns):
         raise InvalidInput(
             f"the term {text!r} depends on the other rows, or uses a function that is not known to go row by row, so "
             "it may mean something else at new sites; make it a column of the data and of the new sites, write out "

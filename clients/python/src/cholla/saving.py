@@ -110,7 +110,9 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
     for name, levels in described.get("numbered_factors", []):
         frame[name] = pd.Categorical(frame[name], levels)
     terms = choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept)
-    spread = Spread(spec.scale, frame, described["scale_centre"]) if spec.scale else None
+    # The terms that a dot stands for come in the order of the columns, which the saved ones need not have.
+    centre = dict(zip(described["fit"].get("scale", ()), described.get("scale_centre", ()), strict=True))
+    spread = Spread(spec.scale, frame, centre) if spec.scale else None
     data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})), spread)
     if data.sent_covariates != (fitted := described["fit"].get("mean", {}).get("covariates", [])):
         raise InvalidInput(

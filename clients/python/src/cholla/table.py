@@ -64,6 +64,10 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
         labels = labels.reorder_levels([labels.index.names.index(name) for name in index.names])
     has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
     if not has_every_row:
+        is_named = is_users and index.is_unique and labels.index.is_unique and not labels.index.equals(pd.RangeIndex(len(labels)))
+        if is_named and len(labels) == len(index) and index.isin(labels.index).any():
+            lacking = index[~index.isin(labels.index)][0]
+            raise InvalidInput(f"the series has some of the table's index, but not {lacking!r}; give it every row, or give its `.to_numpy()`")
         return in_order
     aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(labels))
     # An index that merely counts may or may not mean the same rows as the other.

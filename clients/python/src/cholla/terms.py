@@ -1,4 +1,4 @@
-"""The response and the terms of the mean: from a list of columns, or from a formula."""
+"""The response and the terms of a mean or a scale: from a list of columns, or from a formula."""
 
 import ast
 import builtins
@@ -6,6 +6,7 @@ import itertools
 import keyword
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from types import MappingProxyType
 from typing import Any
 
 import formulaic  # type: ignore[import-untyped]
@@ -14,9 +15,12 @@ import pandas as pd
 from formulaic.errors import DataMismatchWarning, FormulaicError  # type: ignore[import-untyped]
 from formulaic.materializers import PandasMaterializer  # type: ignore[import-untyped]
 from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-untyped]
+from formulaic.parser.types import Factor, Term  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
+from formulaic.transforms.contrasts import TreatmentContrasts  # type: ignore[import-untyped]
 
 from . import arithmetic, integers, mismatches, operands, rowwise, scales
+from .bases import Learnt, Variable
 from .cells import LABELS, Use
 from .errors import InvalidInput
 from .table import numeric
@@ -52,10 +56,13 @@ class Columns:
         response = [] if of_new_sites else [(self.response[0], Use.NUMBER)]
         return response + [(name, Use.TERM) for name in self.predictors]
 
-    def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
-        """Takes the factors' levels from the data, and returns its values."""
+    def learn(self, frame: pd.DataFrame, kept: Learnt) -> "pd.Series[float]":
+        """Takes the factors' levels from the data, but for those that are `kept`, and returns its values."""
+        self._levels = {}
         for name in self.predictors:
-            if not pd.api.types.is_numeric_dtype(frame[name]):
+            if str(name) in kept.levels:
+                self._levels[name] = list(kept.levels[str(name)])
+            elif not pd.api.types.is_numeric_dtype(frame[name]):
                 self._levels[name] = list(frame[name].astype("category").cat.remove_unused_categories().cat.categories)
         return numeric(frame[self.response]).iloc[:, 0]
 
@@ -71,9 +78,20 @@ class Columns:
             has_constant = True
         return numeric(pd.DataFrame(columns, frame.index))
 
+    def variables(self, frame: pd.DataFrame, coefficient: str | None = None) -> list[Variable]:
+        """What its terms on the data's `frame` are made of, or only the term of one `coefficient`."""
+        return [Variable(str(it), [it], self._levels.get(it, ())) for it in self.predictors if coefficient in (None, it)]
+
+    def levels_of(self, name: str) -> Sequence[Any]:
+        """Those of a column that is a factor by itself."""
+        return self._levels.get(name, ())
+
 
 class Formula:
     """As `Columns`, from a formula such as `log(zinc) ~ soil + poly(elevation, 2)`."""
+
+    # The class of each column that an expression computes with. The earliest pickles have none.
+    _classes: Mapping[Any, Any] = MappingProxyType({})
 
     def __init__(self, text: str, frame: pd.DataFrame, geometry: object) -> None:
         columns = [name for name in frame.columns if isinstance(name, str)]
@@ -81,7 +99,7 @@ class Formula:
         dotted = {name for name in columns if "." in name and name.partition(".")[0] not in [*columns, "np", ""]}
         text = re.sub(rf"{QUOTED}|(?<![\w.])[^\W\d][\w.]*", lambda it: f"`{it[0]}`" if it[0] in dotted else it[0], text)
         try:
-            text = _without_keywords(text, columns)
+            text = _with_parts_as_terms(_without_keywords(text, columns), columns)
             # A dot stands for the columns that have a name, and that the response is not made of.
             response = getattr(formulaic.Formula.from_spec(text, context={"__formulaic_variables_available__": ["_"]}), "lhs", None)
             taken = {"", *(name for name, _ in (_uses(response) if isinstance(response, formulaic.SimpleFormula) else ()))}
@@ -158,14 +176,14 @@ class Formula:
                     if spells_dates and written and mismatches.minds_spelling(_parsed(text), columns, written()):
                         raise InvalidInput(f"{text!r} {mismatches.RESPELT_DATES}{mismatches.notes(frame)}")
 
-    def learn(self, frame: pd.DataFrame) -> "pd.Series[float]":
-        """Takes the factors' levels and the bases of polynomials and splines from the data, and returns its values."""
-        frame = frame.copy(deep=False)
-        for name in frame.select_dtypes("category"):
-            frame[name] = frame[name].cat.remove_unused_categories()
+    def learn(self, frame: pd.DataFrame, kept: Learnt) -> "pd.Series[float]":
+        """Takes the factors' levels and the bases of polynomials and splines from the data, but for those that are `kept`.
+        Returns its values."""
         computed = {name for name, use in self.uses() if use is Use.OPERAND}
-        self._classes: dict[Any, Any] = {name: operands.class_of(frame[name]) for name in computed}
-        self._spec = _matrix(self._right, _widened(frame, self._right, names_levels=True), self._classes).model_spec
+        self._classes = {name: operands.class_of(frame[name]) for name in computed}
+        levels = {text: (Factor.Kind.CATEGORICAL, {"categories": list(them)}) for text, them in kept.levels.items()}
+        begun = formulaic.ModelSpec(self._right, transform_state=dict(kept.state), encoder_state=levels)
+        self._spec = _matrix(begun, _widened(frame, self._right, names_levels=True), self._classes).model_spec
         values = _matrix(self._left, _widened(frame, self._left), self._classes)
         if values.shape[1] != 1 or values.model_spec.factor_contrasts:
             raise InvalidInput(f"the formula needs one numeric response; {ABOVE_A_LIMIT}")
@@ -177,6 +195,30 @@ class Formula:
             return numeric(design.iloc[:, 1:] if self.intercept else design)
         except InvalidInput as refusal:
             raise InvalidInput(f"{refusal}{mismatches.notes(frame)}") from None
+
+    def variables(self, frame: pd.DataFrame, coefficient: str | None = None) -> list[Variable]:
+        terms = [it.term for it in self._spec.structure if coefficient is None or coefficient in it.columns]
+        factors = {it.expr: it for term in terms for it in term.factors if it.eval_method.value != "literal"}
+        return [self._variable(factor, frame) for factor in factors.values()]
+
+    def levels_of(self, name: str) -> Sequence[Any]:
+        alone = (it for it in self._spec.factor_contrasts if [use for use in _uses([Term([it])]) if use[1] is not Use.OPERAND and use[0] == name])
+        return next((self._spec.factor_contrasts[it].levels for it in alone), ())
+
+    def _variable(self, factor: Any, frame: pd.DataFrame) -> Variable:
+        alone, state, is_by_row = formulaic.SimpleFormula([Term([factor])]), {}, True
+        if factor.eval_method.value == "python":
+            tree = _parsed(factor.expr)
+            is_by_row = rowwise.is_by_row(tree, self.predictors)
+            if any(_callee(it) in rowwise.STATEFUL and _callee(it) != "C" for it in ast.walk(tree)):
+                # Formulaic keeps the calls of all variables in one table, and only an evaluation shows whose they are.
+                calls = _matrix(alone, _widened(frame, self._right), self._classes).model_spec.transform_state
+                state = {call: self._spec.transform_state.get(call) for call, learnt in calls.items() if learnt}
+                is_by_row &= all(state.values())
+        columns = [name for name in dict(_uses(alone)) if name in self.predictors]
+        if (coding := self._spec.factor_contrasts.get(factor)) is None:
+            return Variable(factor.expr, columns, state=state, is_by_row=is_by_row)
+        return Variable(factor.expr, columns, coding.levels, isinstance(coding.contrasts, TreatmentContrasts), state, is_by_row)
 
 
 def names_in(text: Any) -> list[Any]:
@@ -193,6 +235,14 @@ def _without_keywords(text: str, columns: Sequence[str]) -> str:
     for call in reversed([it for it in tokenize(text) if it.kind.value == "python"] if words else []):
         quoted = re.sub(rf"{QUOTED}|(?<![\w.])\w+", lambda it: f"Q({name!r})" if (name := it[2] or it[0]) in words else it[0], call.token)
         text = text[: call.source_start] + text[call.source_start :].replace(call.token, quoted, 1)
+    return text
+
+
+def _with_parts_as_terms(text: str, columns: Sequence[str]) -> str:
+    """Formulaic would take a bare `day.dt.month` for the name of a column."""
+    names = (it for it in tokenize(text) if it.kind.value == "name" and it.token not in columns)
+    for part in reversed([it for it in names if it.token.partition(".dt.")[0] in columns]):
+        text = text[: part.source_start] + text[part.source_start :].replace(part.token, f"I({part.token})", 1)
     return text
 
 

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use api::{Error, Mean, Meaning};
+use api::{Error, Mean, Meaning, Parameters, without_brackets};
 use covariance::Model;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,7 @@ pub struct Reading {
 
 pub struct Given {
     pub data: Data,
+    /// Its scale has the cluster's names for the data's terms.
     pub model: Model,
     pub mean: Option<Mean>,
     /// What to say of anything that is made from the parameters. The user has been shown these.
@@ -73,42 +74,46 @@ impl GivenOptions {
     }
 
     pub fn load(&self) -> Result<Given, Error> {
+        Ok(self.read(false)?.0)
+    }
+
+    /// For a map. The parameters come with the names that they were given under.
+    pub fn load_for_new_sites(&self) -> Result<(Given, Parameters), Error> {
+        self.read(true)
+    }
+
+    fn read(&self, is_for_new_sites: bool) -> Result<(Given, Parameters), Error> {
         let Some(path) = &self.fit else {
             let model = self.parameters.all()?;
-            let data = Data::read(&self.data, &self.columns, &self.mean.terms(), &model)?;
+            let terms = Terms { is_for_new_sites, ..self.mean.terms() };
+            let data = Data::read(&self.data, &self.columns, &terms, &model)?;
             if !data.pollutants().is_empty() && !model.has(covariance::Extension::Bivariate) {
                 return Err(invalid(
                     "two pollutants need `scale2`, `correlation` and `nugget2`; give them in --with",
                 ));
             }
             check_shift(&data, model.shift())?;
-            return Ok(Given {
-                mean: self.mean.mean(&data),
-                model: data.with_scale(model)?,
-                data,
-                warnings: Vec::new(),
-            });
+            let (mean, parameters) = (self.mean.mean(&data), Parameters::from(&model));
+            return Ok((
+                Given { mean, model: data.with_scale(model)?, data, warnings: Vec::new() },
+                parameters,
+            ));
         };
         if self.mean.any() {
             return Err(invalid("the fit says what the mean is; drop the flags for the mean, or --fit"));
         }
         let SavedFit { model, columns, terms, mut mean, meaning, is_foreign, .. } =
             SavedFit::read(path)?.readable()?;
-        let terms = Terms { is_of_a_fit: true, ..terms };
+        let terms = Terms { fit: Some(meaning.clone()), is_for_new_sites, ..terms };
         let covariates = Mean::model(mean.as_ref()).covariates;
         let columns = self.columns.or(columns).centred_as(&meaning);
-        let data = Data::read(&self.data, &columns, &terms, &model)
-            .map_err(|error| if is_foreign { with_advice_on_terms(error, &terms) } else { error })?;
-        let own = Meaning {
-            scale: data.marks.scale.clone(),
-            scale_centre: self.columns.scale_centre.clone(),
-            ..data.meaning(&model)
-        };
-        let warnings = meaning.transfer(model.names(), &own)?.warnings;
-        // The shell's terms may be in another order than those of another client.
-        let order = own.scale.iter().filter_map(|term| meaning.scale.iter().position(|it| it == term));
-        let centre = Vec::from_iter(order.filter_map(|term| meaning.scale_centre.get(term).copied()));
-        let model = api::with_scale(model, &own.scale, &centre)?;
+        let data = Data::read(&self.data, &columns, &terms, &model).map_err(|error| {
+            if is_foreign { with_advice_on_terms(error, &terms, &meaning) } else { error }
+        })?;
+        let own = Meaning { scale_centre: self.columns.scale_centre.clone(), ..data.meaning(&model) };
+        let api::Transferred { warnings, scale_centre, .. } = meaning.transfer(model.names(), &own)?;
+        let parameters = Parameters::from(&model);
+        let model = api::with_scale(api::with_scale_named(model, &own.scale)?, &own.scale, &scale_centre)?;
         if !data.has_terms_like(&covariates) {
             let found = data.covariates();
             return Err(invalid(format!(
@@ -119,7 +124,7 @@ impl GivenOptions {
         mean.iter_mut().for_each(|mean| mean.covariates = data.covariates());
         check_shift(&data, model.shift())?;
         warnings.iter().for_each(|warning| output::note(format_args!("warning: {warning}")));
-        Ok(Given { data, model, mean, warnings })
+        Ok((Given { data, model, mean, warnings }, parameters))
     }
 }
 
@@ -182,18 +187,15 @@ impl SavedFit {
 }
 
 /// A fit of Python or R names a factor's levels and a formula's terms as if they were columns.
-fn with_advice_on_terms(error: Error, terms: &Terms) -> Error {
+fn with_advice_on_terms(error: Error, terms: &Terms, meaning: &Meaning) -> Error {
     let is_lacking = |term: &&String| error.message.starts_with(&format!("no column is named `{term}`"));
-    let Some(term) = terms.covariates.iter().find(is_lacking) else { return error };
+    let lacking = |(role, terms): (_, &Vec<String>)| Some((role, terms.iter().find(is_lacking)?.clone()));
+    let roles = [("mean", &terms.covariates), ("scale", &meaning.scale)];
+    let Some((role, term)) = roles.into_iter().find_map(lacking) else { return error };
     invalid(format!(
-        "the fit's mean has the term `{term}`, which is no column of this data. The shell cannot compute the factors and \
+        "the fit's {role} has the term `{term}`, which is no column of this data. The shell cannot compute the factors and \
          formulas of Python or R; use the fit where it was made, or give its parameters as flags"
     ))
-}
-
-/// Every client sends a covariate such as `lon` as `(lon)`, so that the cluster does not take it for a coordinate.
-pub fn without_brackets(covariate: &str) -> &str {
-    covariate.strip_prefix('(').and_then(|it| it.strip_suffix(')')).unwrap_or(covariate)
 }
 
 fn obstacle(meaning: &Meaning) -> Option<String> {

@@ -118,7 +118,11 @@ pub fn settings(pairs: &[String]) -> Result<Parameters, Error> {
         let (name, value) = pair.rsplit_once('=')?;
         Some((name.trim(), value.trim().parse().ok().filter(|value: &f64| value.is_finite())?))
     }
-    pairs
+    // The flags are split at commas, but a level of the scale may have one in its name.
+    let is_cut = |pair: &str| pair.trim().starts_with("scale_") && read(pair).is_none();
+    let joined =
+        |pair: String, next| if is_cut(&pair) { Ok(format!("{pair},{next}")) } else { Err((pair, next)) };
+    Vec::from_iter(pairs.iter().cloned().coalesce(joined))
         .iter()
         .map(|pair| read(pair).ok_or_else(|| invalid(format!("`{pair}` is not NAME=NUMBER"))))
         .collect()
@@ -184,7 +188,7 @@ impl MeanOptions {
             covariates: self.covariates.clone(),
             factors: self.factors.clone(),
             every_level: self.no_intercept,
-            is_of_a_fit: false,
+            ..Terms::default()
         }
     }
 

@@ -164,6 +164,7 @@ fn attempts(options: &Options) -> Result<(usize, [Attempt; 2], Difficulty), Erro
         },
     };
     let columns = options.columns.or(columns).centred_as(&meaning);
+    let terms = Terms { fit: options.fit.as_ref().map(|_| meaning), ..terms };
     let read = |path| Data::read(path, &columns, &terms, &model);
     let data = options.data.as_deref().map(read).transpose()?;
     let model = match &data {

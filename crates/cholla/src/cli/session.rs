@@ -85,6 +85,10 @@ impl Session {
         let (mut client, scratch) = if for_this_machine || cluster.server.urls().is_empty() {
             if !cluster.server.server.is_empty() {
                 return Err(invalid("a running cluster has its own threads and memory; drop those flags"));
+            } else if !cluster.server.urls().is_empty() {
+                super::output::note(
+                    "$CHOLLA_SERVER is not used: --nodes, --threads, --memory and --receive-budget start a cluster here",
+                );
             }
             // One process shares tiles without copying them, so more nodes on one machine only cost.
             let nodes = cluster.nodes.map_or(1, usize::from);

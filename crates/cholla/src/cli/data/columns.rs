@@ -89,6 +89,20 @@ impl Column {
         if let Kind::Ranked(levels) = &self.kind { &levels.spellings } else { &[] }
     }
 
+    /// Makes it a factor with a fit's `levels`, whichever of them its own rows have. Without any, it stays as it is.
+    pub fn keep_levels(&mut self, levels: &[String]) {
+        if !levels.is_empty() {
+            let levels = Levels { spellings: levels.to_vec(), are_numbers: false };
+            let kind = Kind::Factor { levels, has_reference: true };
+            *self = Self { kind, ..Self::new(self.source(), self.source(), Use::Factor) };
+        }
+    }
+
+    /// All its levels, if it is a factor.
+    pub fn levels(&self) -> &[String] {
+        if let Kind::Factor { levels, .. } = &self.kind { &levels.spellings } else { &[] }
+    }
+
     /// Standard deviations, which become variances.
     pub fn squared(source: &str) -> Self {
         Self { kind: Kind::Squared, ..Self::new(source, &format!("{source}^2"), Use::Noise) }
@@ -124,13 +138,15 @@ impl Column {
                 own.spellings.sort_by(|a, b| geometry::compare_kinds(a, b));
             }
             return Ok(());
+        } else if self.is_factor() {
+            return Ok(());
         } else if self.wanted.uses == [Use::Replicate] {
             self.kind = Kind::Replicate { values: levels.values().filter(|_| !self.is_open), levels };
             return Ok(());
         }
         let [least, most] = [1, MAX_COVARIATES].map(|count| count + usize::from(*has_constant));
         let (name, count) = (self.source().to_owned(), levels.spellings.len());
-        if count > most || count < least && !terms.is_of_a_fit {
+        if count > most || count < least && terms.fit.is_none() {
             return Err(invalid(format!(
                 "a factor needs {least} to {most} levels, and `{name}` has {count}; drop it"
             )));

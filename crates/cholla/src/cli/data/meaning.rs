@@ -1,10 +1,10 @@
 //! The shell's columns as a fit's [`Meaning`], and the reverse.
 
-use api::{Effects, Meaning};
+use api::{Basis, Effects, Meaning, without_brackets};
 use covariance::Model;
 
+use super::columns::Column;
 use super::{ColumnOptions, Data};
-use crate::cli::given::without_brackets;
 
 impl Data {
     /// That of this `model` on these rows.
@@ -13,7 +13,28 @@ impl Data {
             [] => vec![self.columns.value().into()],
             pair => pair.to_vec(),
         };
-        Meaning { response, ..self.columns.meaning(model) }
+        let (scale, mean) = self.terms.split_at(self.first_of_mean);
+        let of_slope = |slope: &String| {
+            mean.iter().filter(|term| term.source() == slope).filter_map(|term| self.basis(term)).collect()
+        };
+        let has_bases = |all: &Vec<api::Bases>| all.iter().any(|bases| !bases.is_empty());
+        Meaning {
+            response,
+            scale: self.marks.scale.clone(),
+            scale_bases: scale.iter().filter_map(|term| self.basis(term)).collect(),
+            slope_bases: Some(self.columns.slopes.iter().map(of_slope).collect())
+                .filter(has_bases)
+                .unwrap_or_default(),
+            longitudes: self.longitude.as_ref().map(|it| it.ends),
+            ..self.columns.meaning(model)
+        }
+    }
+
+    /// What a term has taken from these rows, if anything, with the user's name for it.
+    fn basis(&self, term: &Column) -> Option<(String, Basis)> {
+        let reads_longitude = self.longitude.as_ref().is_some_and(|it| it.is_read_by(term));
+        let basis = Basis { levels: term.levels().to_vec(), reads_longitude, ..Basis::default() };
+        (basis != Basis::default()).then(|| (term.source().into(), basis))
     }
 }
 

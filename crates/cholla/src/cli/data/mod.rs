@@ -2,6 +2,7 @@
 
 mod columns;
 mod file;
+mod longitude;
 mod meaning;
 mod new_sites;
 mod outgoing;
@@ -12,7 +13,7 @@ mod times;
 use std::path::Path;
 use std::sync::Arc;
 
-use api::{Effects, Error};
+use api::{Effects, Error, Meaning};
 use covariance::{Local, Model, ScaleTotals};
 use geometry::{Centre, Columns, DataError, Dataset, MarkedSites, Marks, TIME};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use table::{Request, SiteChoice, Sites, Use};
 use self::columns::{Column, Sent, name_apart};
 pub use self::file::files_named_by;
 use self::file::{Cells, File, FileOptions};
+use self::longitude::Longitude;
 use self::outgoing::Outgoing;
 use self::pollutants::Pollutants;
 pub use self::rows::Rows;
@@ -144,9 +146,13 @@ pub struct Terms {
     /// Whether the first factor has a coefficient for each level, as it must in a mean with no constant term.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub every_level: bool,
-    /// Whether a saved fit has them. Later rows may then have only one level of a factor.
+    /// The record of a saved fit that has them. Later rows may then have only one level of a factor, and the terms that
+    /// have parameters keep the fit's levels and its numbers for the longitude.
     #[serde(skip)]
-    pub is_of_a_fit: bool,
+    pub fit: Option<Meaning>,
+    /// Whether they will be worked out at new sites too.
+    #[serde(skip)]
+    pub is_for_new_sites: bool,
 }
 
 /// Measurements that are ready for the cluster.
@@ -167,9 +173,11 @@ pub struct Data {
     beside: Vec<Column>,
     /// The labels of the random effects, which new sites may lack.
     effects: Option<Column>,
-    /// The columns of the scale.
-    scale: Vec<Column>,
+    /// The terms of the scale, and then those of the mean.
     terms: Vec<Column>,
+    first_of_mean: usize,
+    /// Those among them that read the longitude, if any do.
+    longitude: Option<Longitude>,
     pollutants: Option<Pollutants>,
 }
 
@@ -187,13 +195,15 @@ impl Data {
         columns.extend(options.effects_column().map(Column::open));
         let kinds = options.nugget_by.as_ref().map(|_| columns.len());
         columns.extend(options.nugget_by.as_ref().map(|name| Column::ranked(name, &options.nugget_levels)));
-        let (local, covariates): (Vec<_>, Vec<_>) =
-            options.scale_terms().partition(|term| Local::is_named(term));
-        let first_of_scale = columns.len();
-        Terms { covariates, ..Terms::default() }.add_to(&mut columns, &file)?;
-        let first_term = columns.len();
-        let slopes = file.names(&options.slopes);
-        terms.with_slopes(&slopes, &file).add_to(&mut columns, &file)?;
+        let (local, scale): (Vec<_>, Vec<_>) = options.scale_terms().partition(|term| Local::is_named(term));
+        let (first_of_scale, factors) = (columns.len(), file.names(&terms.factors));
+        add_terms(&mut columns, &file.names(&scale), &factors)?;
+        for column in &mut columns[first_of_scale..] {
+            let basis = terms.fit.as_ref().and_then(|fit| fit.scale_bases.get(column.source()));
+            basis.inspect(|basis| column.keep_levels(&basis.levels));
+        }
+        let (first_term, slopes) = (columns.len(), file.names(&options.slopes));
+        add_terms(&mut columns, &terms.with_slopes(&slopes, &file), &factors)?;
         if model.has(covariance::Extension::Bivariate) && options.values(&file).len() < 2 {
             return Err(invalid("the model is of two pollutants; name their columns with --value A,B"));
         }
@@ -207,6 +217,8 @@ impl Data {
             let mut of_scale = true;
             column.learn(cells, if at < first_term { &mut of_scale } else { &mut has_constant }, terms)?;
         }
+        let longitude =
+            Longitude::learn(&sites, &mut columns[first_of_scale..], &mut cells[first_of_scale..], terms);
         name_apart(&mut columns);
         rows.report.iter().for_each(note);
         for (column, level) in
@@ -277,9 +289,8 @@ impl Data {
         }
         let names = sites.names.clone();
         let (lon_lat, coordinates) = if sites.geographic { (names, Vec::new()) } else { (Vec::new(), names) };
-        let [axes, beside, scale, terms] =
-            [0..axes, beside, first_of_scale..first_term, first_term..columns.len()]
-                .map(|part| columns[part].to_vec());
+        let [axes, beside, terms] =
+            [0..axes, beside, first_of_scale..columns.len()].map(|part| columns[part].to_vec());
         Ok(Self {
             csv,
             dataset,
@@ -299,14 +310,16 @@ impl Data {
             axes,
             beside,
             effects: effects.map(|at| columns[at].clone()),
-            scale,
             terms,
+            first_of_mean: first_term - first_of_scale,
+            longitude,
             pollutants,
         })
     }
 
     /// A `model` with the terms and the centre of this data's scale. It must have a parameter for just those terms.
     pub fn with_scale(&self, model: Model) -> Result<Model, Error> {
+        let model = api::with_scale_named(model, &self.marks.scale)?;
         let model = api::with_scale(model, &self.marks.scale, &self.columns.scale_centre)?;
         if !model.has_scale() {
             return Ok(model);
@@ -316,7 +329,7 @@ impl Data {
 
     /// The mean's covariates as the cluster names them, with a column for each level of a factor but its reference.
     pub fn covariates(&self) -> Vec<String> {
-        self.terms
+        self.terms[self.first_of_mean..]
             .iter()
             .flat_map(Column::names)
             .chain(self.pollutants.iter().flat_map(Pollutants::terms))
@@ -325,7 +338,8 @@ impl Data {
 
     /// Whether each term is a number here just if it was one in a fit that had these `covariates`.
     pub fn has_terms_like(&self, covariates: &[String]) -> bool {
-        self.terms.iter().all(|term| term.is_factor() != covariates.contains(&term.name))
+        let was_number = |term: &Column| api::place_of_term(&term.name, covariates).is_some();
+        self.terms[self.first_of_mean..].iter().all(|term| term.is_factor() != was_number(term))
     }
 
     /// The user's names for the two pollutants, if `--value` has two.
@@ -356,13 +370,7 @@ impl Data {
 
     /// Every column that the model reads, under the cluster's names.
     pub fn table(&self) -> Result<Columns, Error> {
-        let columns = self
-            .axes
-            .iter()
-            .chain(&self.beside)
-            .chain(&self.scale)
-            .chain(&self.terms)
-            .flat_map(Column::names);
+        let columns = self.axes.iter().chain(&self.beside).chain(&self.terms).flat_map(Column::names);
         let names = Vec::from_iter(
             columns
                 .chain(self.marks.noise.clone())
@@ -521,32 +529,31 @@ impl ColumnOptions {
 }
 
 impl Terms {
-    /// The same with each of the `slopes` that they lack, since a coefficient varies about its mean.
-    fn with_slopes(&self, slopes: &[String], file: &File) -> Self {
-        let (mut covariates, factors) = (file.names(&self.covariates), file.names(&self.factors));
-        let further =
-            Vec::from_iter(slopes.iter().filter(|it| !covariates.contains(it) && !factors.contains(it)));
-        covariates.extend(further.into_iter().cloned());
-        Self { covariates, ..self.clone() }
+    /// Their columns, with each of the `slopes` that they lack, since a coefficient varies about its mean.
+    fn with_slopes(&self, slopes: &[String], file: &File) -> Vec<String> {
+        let (covariates, factors) = (file.names(&self.covariates), file.names(&self.factors));
+        let further = slopes.iter().filter(|it| !covariates.contains(it) && !factors.contains(it));
+        covariates.iter().chain(further).chain(&factors).cloned().collect()
     }
+}
 
-    /// Adds a column for each to the model's other `columns`.
-    fn add_to(&self, columns: &mut Vec<Column>, file: &File) -> Result<(), Error> {
-        let (factors, first_term) = (file.names(&self.factors), columns.len());
-        for name in file.names(&self.covariates).iter().chain(&factors) {
-            let (others, earlier) = columns.split_at(first_term);
-            if others.iter().any(|column| column.source() == name && column.names() == ["value"]) {
-                return Err(invalid(format!(
-                    "`{name}` is what the mean explains, so it cannot be a covariate; drop it"
-                )));
-            } else if !factors.contains(name) {
-                columns.push(Column::beside(name, Use::Term, others));
-            } else if !earlier.iter().any(|column| column.source() == name) {
-                columns.push(Column::beside(name, Use::Factor, others));
-            }
+/// Adds the terms of a mean or a scale to the model's other `columns`. Those among the `factors` are such even if they
+/// hold numbers.
+fn add_terms(columns: &mut Vec<Column>, names: &[String], factors: &[String]) -> Result<(), Error> {
+    let first_term = columns.len();
+    for name in names {
+        let (others, earlier) = columns.split_at(first_term);
+        if others.iter().any(|column| column.source() == name && column.names() == ["value"]) {
+            return Err(invalid(format!(
+                "`{name}` is what the mean explains, so it cannot be a covariate; drop it"
+            )));
+        } else if !factors.contains(name) {
+            columns.push(Column::beside(name, Use::Term, others));
+        } else if !earlier.iter().any(|column| column.source() == name) {
+            columns.push(Column::beside(name, Use::Factor, others));
         }
-        Ok(())
     }
+    Ok(())
 }
 
 fn request(columns: &[Column], sites: &Sites) -> Request {

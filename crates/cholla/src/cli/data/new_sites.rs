@@ -66,12 +66,7 @@ impl Data {
     }
 
     fn needed(&self) -> impl Iterator<Item = &Column> {
-        self.axes
-            .iter()
-            .chain(&self.beside)
-            .chain(&self.scale)
-            .chain(&self.terms)
-            .filter(|it| !it.names().is_empty())
+        self.axes.iter().chain(&self.beside).chain(&self.terms).filter(|it| !it.names().is_empty())
     }
 
     fn optional(&self) -> impl Iterator<Item = &Column> {
@@ -80,9 +75,10 @@ impl Data {
         self.effects.iter().chain(self.pollutants.as_ref().map(|it| &it.column)).chain(lone)
     }
 
-    /// With the cells that are `given` for all sites, and the terms of a second pollutant.
+    /// With the cells that are `given` for all sites, the terms' own numbers for the longitude, and the terms of a second pollutant.
     fn completed(&self, sites: Columns, given: &Columns) -> Columns {
         let mut sites = with_constants(sites, given);
+        self.longitude.iter().for_each(|it| it.turn(&self.terms, &mut sites));
         self.pollutants.iter().for_each(|it| it.complete(&mut sites));
         sites
     }

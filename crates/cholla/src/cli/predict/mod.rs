@@ -144,9 +144,9 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let (out, map) =
         (Destination::of(&options.out, Format::CsvOrTiff)?, Destination::of(&options.map, Format::Png)?);
     let regions_out = Destination::of(&options.regions_out, Format::Csv)?;
-    let Given { data, model, mean, warnings } = options.given.load()?;
+    let (Given { data, model, mean, warnings }, parameters) = options.given.load_for_new_sites()?;
     let period = Period::new(&options.period, &data)?;
-    let mut places = Places::new(&options.places, &data, mean.as_ref(), period.as_ref())?;
+    let mut places = Places::new(&options.places, &data, period.as_ref())?;
     if options.map.is_some() && places.axes.len() > 2 {
         return Err(invalid("a map needs sites in a plane or on the sphere; drop --map").into());
     }
@@ -227,7 +227,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let mut summary = Summary {
         covariance: api::covariance_of(&model),
         transform: api::Transform::of(&model),
-        parameters: (&model).into(),
+        parameters,
         sites: places.columns.rows(),
         mean_error_bound,
         variance_error_bound,

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 
-use api::{Error, Mean};
+use api::Error;
 use geometry::{Columns, MAX_ROWS, longitudes};
 
 use super::period::Period;
@@ -56,16 +56,11 @@ pub struct Places {
 
 impl Places {
     /// With a `period`, they are at its first time.
-    pub fn new(
-        options: &Options,
-        data: &Data,
-        mean: Option<&Mean>,
-        period: Option<&Period>,
-    ) -> Result<Self, Error> {
+    pub fn new(options: &Options, data: &Data, period: Option<&Period>) -> Result<Self, Error> {
         let mut given = data.constants(&options.set)?;
         period.iter().try_for_each(|period| period.start(&mut given))?;
         let Some(path) = &options.at else {
-            return Self::grid(options, data, mean, &given);
+            return Self::grid(options, data, &given);
         };
         let (columns, rows) = data
             .new_sites(path, &given)
@@ -80,12 +75,7 @@ impl Places {
     }
 
     /// Row by row from the bottom left, with the edges included.
-    fn grid(
-        Options { grid, bounds, .. }: &Options,
-        data: &Data,
-        mean: Option<&Mean>,
-        given: &Columns,
-    ) -> Result<Self, Error> {
+    fn grid(Options { grid, bounds, .. }: &Options, data: &Data, given: &Columns) -> Result<Self, Error> {
         let (dataset, axes) = (&data.dataset, data.dataset.axes());
         let (own, is_on_sphere) = (dataset.columns(&axes).map_err(invalid)?, axes[0] == "lon");
         let edges = match bounds[..] {
@@ -109,13 +99,7 @@ impl Places {
             let coordinate = |site| (edges[axis].0 + index(site) as f64 * spacing[axis]).min(edges[axis].1);
             (0..counts[0] * counts[1]).map(coordinate).collect()
         };
-        let mut coordinates: [Vec<f64>; 2] = [column(0), column(1)];
-        // A trend in the longitude was fitted to the data's own numbers for it.
-        if is_on_sphere && mean.is_some_and(|mean| mean.covariates.contains(&axes[0])) {
-            let (least, most) = extent(&own[0]);
-            coordinates[0].iter_mut().for_each(|lon| *lon = longitudes::nearest(*lon, least.midpoint(most)));
-        }
-        let columns = data.sites_at(&coordinates, given)?;
+        let columns = data.sites_at(&[column(0), column(1)], given)?;
         dataset.locate(&columns).map_err(|error| invalid(format!("in the new sites: {error}")))?;
         Ok(Self { columns, axes, labels: data.axis_names(), spacing: Some(spacing), rows: None })
     }

@@ -1,0 +1,103 @@
+# What the variables of a scale or a slope have taken from a model's rows, as a fit's record has it.
+
+# The model, with the fields of that record which say so.
+with_bases <- function(model) {
+  spread <- model[["spread"]]
+  of_slope <- function(name) bases_of(model, model, variables_of_coefficient(model, name), needs_levels = FALSE)
+  of_slopes <- lapply(model[["slopes"]], of_slope)
+  all_terms <- c(stats::delete.response(model$terms), spread$terms)
+  longitudes <- if (any(longitude_of(model) %in% unlist(lapply(all_terms, all.vars)))) {
+    range(if (is.null(model[["meridian"]])) model$sites[, 1] else nearest_longitudes(model$sites[, 1], model$meridian))
+  }
+  deviation <- function(name) sqrt(mean((model$columns[[name]] - mean(model$columns[[name]]))^2))
+  of_scale <- if (length(spread)) {
+    bases_of(model_of_scale(model), spread, seq_along(variables_of(spread$terms)), needs_levels = TRUE)
+  }
+  # Later rows have the fit's very scale, and have been turned for it.
+  is_fitted <- !is.null(model[["fitted"]])
+  model$bases <- Filter(length, list(
+    scale_bases = of_scale, slope_bases = if (any(lengths(of_slopes))) of_slopes,
+    scale_deviations = I(vapply(spread$columns, deviation, 0, USE.NAMES = FALSE)),
+    longitudes = if (!is_fitted) I(as.double(longitudes))
+  ))
+  model
+}
+
+# Of the variables at these `places` among the terms of a `part` of the `model`, which is its mean or its scale.
+# A term that is 1 for one level is the same whatever other levels there are, unless its parameter `needs_levels`.
+bases_of <- function(model, part, places, needs_levels) {
+  terms <- with_constants(part$terms, model[["constants"]])
+  inputs <- model[["inputs"]]
+  basis <- function(written, saved) {
+    text <- deparse1(written)
+    name <- if (is.name(written)) as.character(written) else text
+    coding <- part[["contrasts"]][[name]]
+    has_indicators <- is.null(coding) || identical(coding, "contr.treatment")
+    columns <- intersect(all.vars(written), names(model[["learnt"]]))
+    has_inputs <- length(columns) && all(columns %in% names(inputs))
+    if (has_inputs) saved <- with_units(saved, inputs, terms)
+    has_learnt <- !identical(saved, written)
+    is_tied <- text %in% model[["tied"]]
+    Filter(length, list(
+      levels = if (needs_levels || !has_indicators) I(as_utf8(as.character(part[["xlevels"]][[name]]))),
+      learnt = if (has_learnt && !is_tied) as_utf8(deparse1(saved, control = "digits17")),
+      rows = if (has_inputs && (has_learnt || is_tied)) digest_of(inputs[columns]),
+      settings = settings_of(model, written, if (!has_indicators) coding),
+      reads_longitude = if (any(longitude_of(model) %in% all.vars(written))) TRUE
+    ))
+  }
+  written <- variables_of(terms)[places]
+  bases <- Filter(length, stats::setNames(Map(basis, written, saved_variables(terms)[places]), texts_of(written)))
+  # An empty list without names would be sent as an array.
+  stats::setNames(bases, as.character(names(bases)))
+}
+
+texts_of <- function(variables) as_utf8(vapply(variables, deparse1, ""))
+
+# What else the numbers of a `variable` depend on: its columns' units, the constants that it names, and any `coding`.
+settings_of <- function(model, variable, coding) {
+  own <- function(all) all[intersect(all.vars(variable), names(all))]
+  named <- function(form, texts) stats::setNames(texts, sprintf(form, names(texts)))
+  text <- function(it) deparse1(if (is.numeric(it)) `storage.mode<-`(it, "double") else it, control = "digits17")
+  # A formula may take hours from a moment, or the codes of a factor's levels.
+  operands <- if (is.call(variable)) own(model[["learnt"]])
+  uses <- uses_in(variable, "term")
+  coded <- Filter(is.factor, operands[intersect(names(uses)[uses == "operand"], names(operands))])
+  settings <- c(
+    named("the unit of `%s`", lapply(own(model[["learnt"]]), unit_in_formulas)),
+    named("the time zone of `%s`", lapply(operands, named_zone)),
+    named("the order of the levels of `%s`", lapply(if (takes_codes(variable)) coded, function(it) toString(levels(it)))),
+    named("`%s`", lapply(Filter(is_short, own(model[["constants"]])), text)),
+    list("the coding" = if (!is.null(coding)) text(coding))
+  )
+  settings <- lapply(Filter(length, settings), as_utf8)
+  stats::setNames(settings, as_utf8(as.character(names(settings))))
+}
+
+takes_codes <- function(variable) any(c("as.numeric", "as.double", "as.integer", "unclass", "[") %in% all.names(variable))
+
+is_short <- function(constant) is.atomic(constant) && length(constant) <= 100
+
+unit_in_formulas <- function(column) {
+  if (inherits(column, c("units", "difftime"))) return(as.character(units(column)))
+  if (is_dates(column)) if (inherits(column, "Date")) "days" else "secs"
+}
+
+# One clock has other offsets in summer than in winter, so an offset does not tell it from another.
+named_zone <- function(column) {
+  zone <- if (inherits(column, "POSIXt") && !has_no_zone(column)) attr(column, "tzone")[1]
+  if (isTRUE(zone %in% OlsonNames()) && !startsWith(zone, "Etc/")) zone
+}
+
+# It is the same in any order of the rows.
+digest_of <- function(cells) {
+  flat <- function(column) if (is.matrix(column)) as.data.frame(unclass(column)) else list(column)
+  plain <- function(it) if (is.character(it) || is.factor(it)) as_utf8(as.character(it)) else as.double(it) + 0
+  columns <- unname(lapply(unlist(lapply(cells, flat), recursive = FALSE), plain))
+  rows <- do.call(order, c(columns, method = "radix"))
+  file <- tempfile()
+  on.exit(unlink(file))
+  bytes <- function(column) writeBin(column[rows], raw(), endian = "little", useBytes = TRUE)
+  writeBin(unlist(lapply(columns, bytes)), file)
+  unname(tools::md5sum(file))
+}
