@@ -19,4 +19,6 @@ def test_a_format_has_its_folders_its_backup_and_a_session(number):
     wanted = [f"old_folders/format-{number}-{kind}.tar.xz" for kind, since in SINCE.items() if number >= since]
     if number >= min(SESSIONS):
         wanted.append(f"old_sessions/{SESSIONS.get(number, f'format-{number}')}.tar.xz")
+    if number >= 24:
+        wanted.append(f"old_sessions/fits/format-{number}.tar.xz")
     assert [name for name in wanted if not (HERE / name).exists()] == [], "make them by the make.py of their folder"

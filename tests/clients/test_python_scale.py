@@ -37,8 +37,10 @@ def test_a_formula_keeps_its_basis_and_its_centre(connection: Any, tmp_path: Pat
     fit.save(tmp_path / "fit.cholla")
     for copy in fit, cholla.load(tmp_path / "fit.cholla", cluster=connection), pickle.loads(pickle.dumps(fit)):
         assert copy.predict(dense.data[:5]).scale == pytest.approx(expected)
+    later = cholla.Model(dense.data[:300], "value ~ height", **options)
+    assert later.predict(fit.parameters, new).scale == pytest.approx(fit.predict(new).scale, rel=1e-12)
     with pytest.raises(cholla.InvalidInput, match="made from the fit's own rows"):
-        cholla.Model(dense.data[:300], "value ~ height", **options).predict(fit.parameters, new)
+        later.loglik(fit.parameters)
     with pytest.raises(cholla.InvalidInput, match="this model has no scale"):
         cholla.Model(dense.data, "value ~ height", cluster=connection).loglik(
             dict(list(fit.parameters._asdict().items())[:4])

@@ -32,7 +32,7 @@ anova.cholla <- function(object, ..., test = c("Chisq", "LRT")) {
 #' @export
 drop1.cholla <- function(object, scope, ...) {
   if (missing(scope)) scope <- stats::drop.scope(object)
-  table <- NextMethod(scope = without_slopes(object, scope))
+  table <- utils::getS3method("drop1", "default")(object, without_slopes(object, scope), ...)
   if (is.null(table[["LRT"]])) return(table)
   design <- stats::model.matrix(object)
   tail <- function(row) {

@@ -27,29 +27,33 @@ with_bases <- function(model) {
 # A term that is 1 for one level is the same whatever other levels there are, unless its parameter `needs_levels`.
 bases_of <- function(model, part, places, needs_levels) {
   terms <- with_constants(part$terms, model[["constants"]])
-  inputs <- model[["inputs"]]
   basis <- function(written, saved) {
-    text <- deparse1(written)
-    name <- if (is.name(written)) as.character(written) else text
+    name <- if (is.name(written)) as.character(written) else deparse1(written)
     coding <- part[["contrasts"]][[name]]
-    has_indicators <- is.null(coding) || identical(coding, "contr.treatment")
-    columns <- intersect(all.vars(written), names(model[["learnt"]]))
-    has_inputs <- length(columns) && all(columns %in% names(inputs))
-    if (has_inputs) saved <- with_units(saved, inputs, terms)
-    has_learnt <- !identical(saved, written)
-    is_tied <- text %in% model[["tied"]]
-    Filter(length, list(
-      levels = if (needs_levels || !has_indicators) I(as_utf8(as.character(part[["xlevels"]][[name]]))),
-      learnt = if (has_learnt && !is_tied) as_utf8(deparse1(saved, control = "digits17")),
-      rows = if (has_inputs && (has_learnt || is_tied)) digest_of(inputs[columns]),
-      settings = settings_of(model, written, if (!has_indicators) coding),
+    if (identical(coding, "contr.treatment")) coding <- NULL
+    Filter(length, c(learnt_by(model, terms, written, saved), list(
+      levels = if (needs_levels || length(coding)) I(as_utf8(as.character(part[["xlevels"]][[name]]))),
+      settings = settings_of(model, written, coding),
       reads_longitude = if (any(longitude_of(model) %in% all.vars(written))) TRUE
-    ))
+    )))
   }
   written <- variables_of(terms)[places]
   bases <- Filter(length, stats::setNames(Map(basis, written, saved_variables(terms)[places]), texts_of(written)))
   # An empty list without names would be sent as an array.
   stats::setNames(bases, as.character(names(bases)))
+}
+
+# Of a variable of the `terms` that depends on all its rows: what it has `saved` of those, and their digest.
+learnt_by <- function(model, terms, written, saved) {
+  columns <- intersect(all.vars(written), names(model[["learnt"]]))
+  has_inputs <- length(columns) && all(columns %in% names(model[["inputs"]]))
+  if (has_inputs) saved <- with_units(saved, model$inputs, terms)
+  is_tied <- deparse1(written) %in% model[["tied"]]
+  if (identical(saved, written) && !is_tied) return(NULL)
+  list(
+    learnt = if (!is_tied) as_utf8(deparse1(saved, control = "digits17")),
+    rows = if (has_inputs) digest_of(model$inputs[columns])
+  )
 }
 
 texts_of <- function(variables) as_utf8(vapply(variables, deparse1, ""))
@@ -62,11 +66,11 @@ settings_of <- function(model, variable, coding) {
   # A formula may take hours from a moment, or the codes of a factor's levels.
   operands <- if (is.call(variable)) own(model[["learnt"]])
   uses <- uses_in(variable, "term")
-  coded <- Filter(is.factor, operands[intersect(names(uses)[uses == "operand"], names(operands))])
+  coded <- if (takes_codes(variable)) Filter(is.factor, operands[names(operands) %in% names(uses)[uses == "operand"]])
   settings <- c(
     named("the unit of `%s`", lapply(own(model[["learnt"]]), unit_in_formulas)),
     named("the time zone of `%s`", lapply(operands, named_zone)),
-    named("the order of the levels of `%s`", lapply(if (takes_codes(variable)) coded, function(it) toString(levels(it)))),
+    named("the order of the levels of `%s`", lapply(coded, function(it) toString(levels(it)))),
     named("`%s`", lapply(Filter(is_short, own(model[["constants"]])), text)),
     list("the coding" = if (!is.null(coding)) text(coding))
   )
@@ -74,7 +78,9 @@ settings_of <- function(model, variable, coding) {
   stats::setNames(settings, as_utf8(as.character(names(settings))))
 }
 
-takes_codes <- function(variable) any(c("as.numeric", "as.double", "as.integer", "unclass", "[") %in% all.names(variable))
+takes_codes <- function(variable) {
+  any(c("as.numeric", "as.double", "as.integer", "unclass", "[") %in% all.names(variable))
+}
 
 is_short <- function(constant) is.atomic(constant) && length(constant) <= 100
 

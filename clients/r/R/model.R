@@ -51,6 +51,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     located$data <- stacked$data
     sites <- `rownames<-`(sites[stacked$rows, , drop = FALSE], rownames(stacked$data))
   }
+  if (length(fitted)) refuse_shifting_kinds(fitted, marks[["nugget_by"]], located$data)
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
@@ -106,7 +107,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model$site_units <- learn_columns(Filter(function(it) inherits(it, c("units", "difftime")), as.list(located$data)), uses_of_terms(located$coords, located$data, "number"))
   model$constants <- constants_of(evaluated_again, columns)
   computed <- Filter(function(it) any(vapply(variables_of(it), is.call, NA)), c(evaluated_again[[1]], own_scale$terms))
-  inputs <- columns[intersect(unlist(lapply(computed, all.vars)), names(model$learnt))]
+  of_kinds <- if (is.call(marks[["nugget_by"]][[2]])) intersect(all.vars(marks$nugget_by), names(columns))
+  inputs <- columns[union(intersect(unlist(lapply(computed, all.vars)), names(model$learnt)), of_kinds)]
   if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
   values <- list(value = as.double(response) - as.double(offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)

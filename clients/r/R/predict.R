@@ -24,7 +24,7 @@ LOG_COLUMNS <- c("log_mean", "log_variance")
 #' @param scale After a formula such as `log(value) ~ 1`, a `limit` must be on that scale, and `"formula"` must say so.
 #' @param missing,reading How to read `newdata`, as for [cholla()]; by default, as the data was read.
 #' @param data Other measurements to predict from, with the fit's formula and covariance parameters: the next hour's, say. The
-#'   mean's coefficients are estimated afresh. A large map is far cheaper if only the values differ from an earlier one's.
+#'   mean's coefficients are estimated afresh, but a scale and slopes keep the fit's terms. A large map is far cheaper if only the values differ from an earlier one's.
 #' @param size The number of grid lines, or one number for each of the first two coordinates.
 #' @param bounds `c(x0, x1, y0, y1)`; by default, those of the data.
 #' @param x A prediction.

@@ -84,7 +84,9 @@ with_levels <- function(frame, model) {
 }
 
 # Those of all its slopes.
-variables_of_slopes <- function(model) unique(unlist(lapply(model[["slopes"]], variables_of_coefficient, model = model)))
+variables_of_slopes <- function(model) {
+  unique(unlist(lapply(model[["slopes"]], variables_of_coefficient, model = model)))
+}
 
 # A fit's later rows, which have been read as `data`, and were `given` so. Their mean is learnt afresh, but for what the
 # `fitted` model's slopes are made of. Returns them with the mean's `formula`, and with any `meridian` that they keep.
@@ -127,4 +129,16 @@ frame_of_data <- function(formula, data, ...) {
   terms <- attr(frame, "terms")
   attr(terms, "predvars")[kept$places + 1] <- kept$saved
   evaluate(terms)
+}
+
+# Refuses a mark of a fit's later rows that shows itself to depend on the other rows, as `h > median(h)` does. Its
+# levels would have the names of the fit's, and the nuggets of other kinds of rows.
+refuse_shifting_kinds <- function(fitted, mark, data) {
+  inputs <- fitted[["inputs"]]
+  needed <- intersect(all.vars(mark), names(data))
+  if (!is.call(mark[[2]]) || !length(needed) || !all(needed %in% names(inputs))) return()
+  labels <- function(rows) as.character(value_of(mark[[2]], list(data = rows, env = environment(mark))))
+  joined <- tryCatch(rbind(inputs[needed], data[needed], make.row.names = FALSE), error = function(...) NULL)
+  is_alike <- is.null(joined) || identical(labels(joined), c(labels(inputs), labels(data)))
+  if (!is_alike) lapply(tied_variables(mark, data), refuse_tied)
 }

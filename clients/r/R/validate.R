@@ -85,7 +85,7 @@ as_validation <- function(fit, found, fold, level, cluster, by = NULL, places = 
   }
   scored <- ask(numbers)
   if (!is.null(scored[["set_aside"]])) rows$set_aside <- known_noise(fit) >= scored$set_aside$least_noise
-  if (!is.null(by)) by <- addNA(factor(with_all_digits(of_integer64(by, TRUE))), ifany = TRUE)
+  if (!is.null(by)) by <- addNA(factor(if (inherits(by, "POSIXt")) moments_as_labels(by) else with_all_digits(of_integer64(by, TRUE))), ifany = TRUE)
   sound <- cbind(numbers, if (!is.null(by)) as.integer(by), places)[if (is.null(rows[["set_aside"]])) TRUE else !rows$set_aside, , drop = FALSE]
   examined <- ask(sound, paste0(if (!is.null(by)) "&by=true", if (!is.null(places)) "&sites=true"))
   for (message in examined[["warnings"]]) warning(warningCondition(message, class = "cholla_warning"))

@@ -56,7 +56,7 @@ nugget too (\code{"prediction"}). The covariance's parameters are taken as known
 \item{missing, reading}{How to read \code{newdata}, as for \code{\link[=cholla]{cholla()}}; by default, as the data was read.}
 
 \item{data}{Other measurements to predict from, with the fit's formula and covariance parameters: the next hour's, say. The
-mean's coefficients are estimated afresh. A large map is far cheaper if only the values differ from an earlier one's.}
+mean's coefficients are estimated afresh, but a scale and slopes keep the fit's terms. A large map is far cheaper if only the values differ from an earlier one's.}
 
 \item{...}{For \code{plot()}, passed to \code{\link[=image]{image()}} or \code{\link[=plot]{plot()}}. Otherwise not used, and a warning says so.}
 

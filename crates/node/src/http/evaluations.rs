@@ -48,7 +48,8 @@ pub async fn submit(
     };
     if let Some(sites) = &predict_at {
         let weights = request.regions.as_ref().and_then(|regions| regions.weights.clone());
-        refuse_doubted_among(&sites.doubts, &request.model()?, request.mean.as_ref(), weights.as_slice())
+        let others = [weights.as_slice(), &request.slopes].concat();
+        refuse_doubted_among(&sites.doubts, &request.model()?, request.mean.as_ref(), &others)
             .map_err(|refusal| api::invalid(format!("in `predict_at`: {}", refusal.message)))?;
     }
     let earlier = latest.as_ref().and_then(Earlier::of);
