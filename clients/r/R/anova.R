@@ -32,7 +32,15 @@ anova.cholla <- function(object, ..., test = c("Chisq", "LRT")) {
 #' @export
 drop1.cholla <- function(object, scope, ...) {
   if (missing(scope)) scope <- stats::drop.scope(object)
-  table <- utils::getS3method("drop1", "default")(object, without_slopes(object, scope), ...)
+  if (!is.character(scope)) scope <- labels(stats::terms(stats::update.formula(object, scope)))
+  # A coefficient that varies over the map needs its term, which so gets an empty row. step() needs some row.
+  kept <- intersect(scope, terms_of_slopes(object))
+  table <- tested_drops(object, utils::getS3method("drop1", "default")(object, setdiff(scope, kept), ...))
+  if (length(kept)) table[kept, ] <- NA
+  table
+}
+
+tested_drops <- function(object, table) {
   if (is.null(table[["LRT"]])) return(table)
   design <- stats::model.matrix(object)
   tail <- function(row) {

@@ -95,10 +95,8 @@ with_slopes <- function(model, slopes, knots) {
   with_bases(replace(model, c("slopes", "knots"), list(unname(slopes), as.double(knots))))
 }
 
-# The terms of a `scope` that may be dropped from a fit. A coefficient that varies over the map needs its term.
-without_slopes <- function(fit, scope) {
-  if (!is.character(scope)) scope <- labels(stats::terms(stats::update.formula(fit, scope)))
-  setdiff(scope, labels(fit$terms)[vapply(fit$spatial[["slopes"]], term_of_coefficient, 0L, model = fit$spatial)])
+terms_of_slopes <- function(fit) {
+  labels(fit$terms)[vapply(fit$spatial[["slopes"]], term_of_coefficient, 0L, model = fit$spatial)]
 }
 
 # Those of the mean's coefficients whose columns the cluster gets, in their order.

@@ -52,11 +52,13 @@ def by_name(
     # A term's standard deviation may change the scale by a factor of e^2 at most. A local term is a logarithm already.
     terms = data.spread.names if data.spread else []
     most = {f"scale_{term}": 2 / table[term].std() if term in table else 2.0 for term in terms}
-    # The variances are those at the centre. Away from the terms' means, the scale alone can make them that much larger or smaller.
+    # The variances are those at the centre. Away from the terms' means, the scale alone can make them far
+    # larger or smaller.
     centres = zip(terms, data.spread.centre if data.spread else (), strict=True)
     aside = sum(most[f"scale_{term}"] * abs(table[term].mean() - centre) for term, centre in centres if term in table)
     widening = np.exp(2 * min(aside, MOST_EXPONENT)) if aside > 1e-6 else 1
-    found |= {name: (least / widening, greatest * widening) for name, (least, greatest) in found.items() if re.search("variance|nugget", name)}
+    for name in (it for it in found if re.search("variance|nugget", it)):
+        found[name] = found[name][0] / widening, found[name][1] * widening
     return found | {name: (-it, it) for name, it in most.items()}
 
 

@@ -62,12 +62,13 @@ def remember_as_typed(values: Mapping[str, float]) -> None:
 
 
 def with_other_terms(values: Mapping[str, Any], carried: Mapping[str, Meaning], own: Meaning) -> Meaning | None:
-    """The record of the fit that some `values` are from, if its scale or its slopes had other bases than the model `own`."""
+    """The record of the fit that some `values` are from, if its scale or slopes had other bases than `own`."""
 
     def terms(meaning: Meaning) -> Any:
         return [meaning.get(field) for field in ("scale_bases", "slope_bases", "longitudes")]
 
-    names = [name for start in ("scale_", "slope_variance", "variance") for name in values if str(name).startswith(start)]
+    starts = "scale_", "slope_variance", "variance"
+    names = [name for start in starts for name in values if str(name).startswith(start)]
     known = ([carried[name]] if name in carried else _of_estimates.get((name, values[name])) for name in names)
     records = next(filter(None, known), None)
     if not records or not any(terms(own)[:2]) or terms(own) in map(terms, records):

@@ -100,7 +100,8 @@ test_that("the parameters of a fit that was saved in another session are checked
 
 test_that("step() keeps the term of a slope", {
   fit <- cholla(value ~ g + h, rows, slopes = ~g, knots = 0.5, fixed = c(held, slope_variance = 1), cluster = cluster)
-  expect_equal(rownames(drop1(fit, test = "Chisq")), c("<none>", "h"))
+  expect_equal(drop1(fit, test = "Chisq")[c("g", "h"), "Df"], c(NA, 1))
+  expect_output(print(drop1(update(fit, . ~ g), test = "Chisq")), "<none>")
   expect_equal(labels(terms(step(fit, k = 1000, trace = 0))), "g")
 })
 
