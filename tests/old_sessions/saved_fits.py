@@ -42,7 +42,7 @@ models <- list(plain = list(value ~ 1), formula = list(log(value) ~ poly(h, 2) +
 if (commandArgs(TRUE) == "richer") {
   models$scale <- list(value ~ splines::ns(h, 2), scale = ~ splines::ns(h, 2) + kind + lon)
   models$slope <- list(value ~ scale(h) + kind, slopes = ~ scale(h), knots = 900, nugget_by = ~ zone)
-  models$joint <- list(value ~ 1, effects = ~ kind + zone)
+  models$joint <- list(value ~ 1, effects = ~ kind:zone)
 }
 for (name in names(models)) {
   fit <- do.call(cholla, c(models[[name]], data = "data.csv", fixed = list(c(smoothness = 0.5, range = 400))))

@@ -36,6 +36,7 @@ drop1.cholla <- function(object, scope, ...) {
   # A coefficient that varies over the map needs its term, which so gets an empty row. step() needs some row.
   kept <- intersect(scope, terms_of_slopes(object))
   table <- tested_drops(object, utils::getS3method("drop1", "default")(object, setdiff(scope, kept), ...))
+  rownames(table)[1] <- "<none>"
   if (length(kept)) table[kept, ] <- NA
   table
 }
