@@ -30,8 +30,18 @@ anova.cholla <- function(object, ..., test = c("Chisq", "LRT")) {
 # R's own method would take each ratio for chi-squared.
 #' @importFrom stats drop1
 #' @export
-drop1.cholla <- function(object, ...) {
-  table <- NextMethod()
+drop1.cholla <- function(object, scope, ...) {
+  if (missing(scope)) scope <- stats::drop.scope(object)
+  if (!is.character(scope)) scope <- labels(stats::terms(stats::update.formula(object, scope)))
+  # A coefficient that varies over the map needs its term, which so gets an empty row. step() needs some row.
+  kept <- intersect(scope, terms_of_slopes(object))
+  table <- tested_drops(object, utils::getS3method("drop1", "default")(object, setdiff(scope, kept), ...))
+  rownames(table)[1] <- "<none>"
+  if (length(kept)) table[kept, ] <- NA
+  table
+}
+
+tested_drops <- function(object, table) {
   if (is.null(table[["LRT"]])) return(table)
   design <- stats::model.matrix(object)
   tail <- function(row) {
