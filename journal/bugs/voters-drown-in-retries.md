@@ -35,3 +35,7 @@ The change to the leader's probes has no test.
 - A leader allows for those pauses before it evicts a member that it has not heard yet, or a crowd. Probes move work no later than before.
 
 **What still grows with the cluster** is what it also sends in health, and one call from each member every 10 s. The two clusters have **not been run again,** so this is shown only by unit tests. One core may simply be too little for two leaders of 499.
+
+## The pacing was not enough
+
+The independent testing on separate machines found that 985 idle nodes on 250 machines still kept no leader for five minutes. [The search for the leader was then redesigned](../decisions/thousand-members.md).
