@@ -1,10 +1,11 @@
-# A term's error may come from a variance that few things show: the levels of the effects, the knots of a slope, or the rows of
-# one kind. Its test then has about as few degrees of freedom. journal/bugs/anova-under-options.md has the sizes.
+# A term's error may come from a variance that few things show: the levels of the effects, the knots of a slope, or the
+# rows of one kind. Its test then has about as few degrees of freedom.
+# journal/bugs/anova-under-options.md has the sizes.
 
 # A spline's values are alike over so many of its cells.
 CELLS_A_PATCH <- (20 / 11)^2
 
-# Satterthwaite's, if a `share` of an error's variance has `df` degrees of freedom, and the rest has those that are `left`.
+# Satterthwaite's, if a `share` of an error's variance has `df` degrees of freedom, and the rest has those `left`.
 blended <- function(share, df, left) 1 / (share^2 / df + (1 - share^2) / left)
 
 # The fewest that any of those leaves the contrasts of the mean that are orthogonal to the columns of `others`.
@@ -15,7 +16,8 @@ components_df <- function(fit, others, left) {
   if (!length(slopes) && !has_kinds && !is_estimated(fit, "effect_variance")) return(left)
   root <- 1 / sqrt(row_variances(fit))
   design <- root * stats::model.matrix(fit)
-  spans <- list(all = contrasts_beyond(design[, 0], design), others = root * others, tested = contrasts_beyond(root * others, design))
+  spans <- list(all = contrasts_beyond(design[, 0], design), others = root * others)
+  spans$tested <- contrasts_beyond(spans$others, design)
   if (!ncol(spans$tested)) return(left)
   # Each column is a share of the errors' variance, and its degrees of freedom.
   parts <- cbind(
@@ -26,14 +28,14 @@ components_df <- function(fit, others, left) {
   min(left, blended(parts[1, ], pmax(parts[2, ], 1), left))
 }
 
-# Each contrast that the mean takes from a variance costs it a degree of freedom. Maximum likelihood also makes that variance too
-# small, which a second one makes up for.
+# Each contrast that the mean takes from a variance costs it a degree of freedom. Maximum likelihood also makes that
+# variance too small, which a second one makes up for.
 spare_df <- function(fit, count, absorbed) count - (2 - fit$reml) * absorbed
 
 # How many equal things would weigh as these do.
 effective_count <- function(weights) sum(weights)^2 / sum(weights^2)
 
-# The share of each column of an orthonormal `basis` that is a multiple of a `loading` within each `cell`, beyond chance.
+# The share of each column of an orthonormal `basis` that is a multiple of a `loading` in each `cell`, beyond chance.
 along_cells <- function(basis, cell, loading) {
   squares <- drop(rowsum(loading^2, cell))
   by_chance <- sum(squares > 0) / length(cell)

@@ -34,6 +34,7 @@ mod ending;
 mod hypothesis;
 mod intervals;
 mod newton;
+mod orthogonal;
 mod panel_start;
 mod peaks;
 mod quadratic;

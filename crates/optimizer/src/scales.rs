@@ -8,6 +8,7 @@ use covariance::{Blocks, Design, SHOW_SPREAD};
 use geometry::{Knot, MarkedSites, Paged, Sites};
 use itertools::Itertools;
 
+use super::orthogonal::Terms;
 use super::shift::Shifts;
 use super::smooth_terms::IfIndependent;
 
@@ -51,7 +52,7 @@ pub struct Scales {
     /// One for each coefficient that varies over the map.
     pub slopes: Vec<Slope>,
     /// The terms of any scale.
-    pub of_scale: crate::components::scale::Terms,
+    pub of_scale: Terms,
     /// Only for a model of logarithms.
     pub shifts: Option<Shifts>,
     pub if_independent: IfIndependent,
@@ -107,7 +108,7 @@ impl Scales {
             is_unbounded,
             levels_a_row: 0.0,
             slopes: Vec::new(),
-            of_scale: Default::default(),
+            of_scale: Terms::default(),
             shifts: None,
             if_independent: IfIndependent::of(design, dataset.sites().noise().map(|it| &**it)),
         }

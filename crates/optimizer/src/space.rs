@@ -20,8 +20,8 @@ use geometry::Anisotropy;
 use itertools::{Itertools, izip};
 use libm::{exp, log, pow};
 
-use super::components::scale::Orthogonal;
 use super::components::{self, Freedom, LONGEST_RANGE};
+use super::orthogonal::Orthogonal;
 use super::quadratic::{Quadratic, Room};
 use super::scales::Scales;
 use super::shift::Shifts;

@@ -101,14 +101,17 @@ impl Attempt {
         Ok(next.or_its_hold_out(all.len()))
     }
 
-    /// What follows if it is at a hold-out that the cluster has no room for: the same in the precision that was asked for, which
-    /// may take less. After that rows go without a prediction, and say so; but nothing follows in a screening.
+    /// If it is at a hold-out in all double: the same in the precision that was asked for, which may take less memory.
     pub(super) fn with_leaner_hold_out(&self) -> Option<Self> {
         let (served, rows) = self.progress.serves.as_deref()?;
-        if self.request.precision != served.request.precision {
-            return Some(served.clone().or_hold_out_in_double_up_to(0, *rows));
-        }
-        self.without_hold_out().filter(|_| served.request.screen.is_none())
+        (self.request.precision != served.request.precision)
+            .then(|| served.clone().or_hold_out_in_double_up_to(0, *rows))
+    }
+
+    /// What follows if it is at a hold-out that the cluster has no room for. Its rows then go without a prediction, and a
+    /// warning says so. Nothing follows in a screening, since it would flag other rows.
+    pub(super) fn forgoing_hold_out(&self) -> Option<Self> {
+        self.without_hold_out().filter(|_| self.hold_out().is_some_and(|it| it.0.request.screen.is_none()))
     }
 
     /// What follows if it is at a hold-out, and that is refused.

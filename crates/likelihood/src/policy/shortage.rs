@@ -111,7 +111,11 @@ impl Verdict {
             Self::Short(ran, shortage) => match remedy(&ran, &shortage, admitted, cluster) {
                 Ok(next) => (next, shortage.by_every_entry),
                 // A further round may have a substitute.
-                Err(why) => match ran.keeping_all_rows().or_else(|| ran.with_leaner_hold_out()) {
+                Err(why) => match ran
+                    .keeping_all_rows()
+                    .or_else(|| ran.with_leaner_hold_out())
+                    .or_else(|| ran.forgoing_hold_out())
+                {
                     Some(next) => (next, false),
                     None => return Self::Refused(why),
                 },
@@ -120,8 +124,11 @@ impl Verdict {
         let Some(next) = cut_to_fit(wanted, admitted, cluster) else {
             return Self::Refused(Refusal::OutOfMemoryAfterLosses);
         };
-        if cluster.holds(&next, Members::All) && cluster.allows(&next) {
+        let fits = |it: &Attempt| cluster.holds(it, Members::All) && cluster.allows(it);
+        if fits(&next) {
             return Self::Again(next);
+        } else if let Some(leaner) = next.with_leaner_hold_out().filter(fits) {
+            return Self::Again(leaner);
         }
         let may_take_far_field =
             by_every_entry && next.request.product.is_none() && next.asks_for_more_than(admitted);
@@ -224,15 +231,11 @@ impl Attempt {
         Verdict::Short(self, Shortage { lack: Lack::Outgrown, by_every_entry: false, is_from_tuning: false })
     }
 
-    /// What can run in its place, if it is only an improvement: the attempt with fewer digits that has passed its check, a
-    /// leaner hold-out, or the attempt that wanted that.
+    /// What can run in its place, if it is only an improvement: the attempt with fewer digits that has passed its check, or
+    /// the one that wanted its hold-out.
     pub(super) fn substitute(&self) -> Option<Self> {
         let Digits::More { method, budget, nth, memory_factor } = self.accuracy.digits else {
-            let leaner = self.with_leaner_hold_out()?;
-            return match leaner.request.precision == self.request.precision {
-                true => std::iter::successors(Some(leaner), Self::without_hold_out).last(),
-                false => Some(leaner),
-            };
+            return std::iter::successors(self.forgoing_hold_out(), Self::forgoing_hold_out).last();
         };
         let mut earlier = self.clone().by(method, budget);
         (earlier.accuracy.nth, earlier.accuracy.digits, earlier.memory.factor) =
@@ -248,7 +251,7 @@ impl Attempt {
 #[cfg(test)]
 mod tests {
     use covariance::simulate::Case;
-    use problem::request::{Method, Request};
+    use problem::request::{Method, Mode, Places, Request};
 
     use super::*;
 
@@ -293,6 +296,42 @@ mod tests {
             steps.push(format!("{:.2}{marks}", attempt.memory.factor));
         }
         steps.join(", ")
+    }
+
+    /// The first attempt at the hold-out of a wild value, which leave-one-out has not found unusual.
+    fn at_a_screenings_hold_out() -> Attempt {
+        let rows =
+            (0..50).map(|row| format!("{row},0,{}\n", if row == 7 { 1e3 } else { f64::from(row).sin() }));
+        let rows = geometry::Dataset::from_csv(
+            String::from_iter(["x,y,value\n".into()].into_iter().chain(rows)).as_bytes(),
+        )
+        .unwrap();
+        let request =
+            Request { places: Places::LeftOut, screen: Some(4.0), ..Request::at(Case::Medium.model()) };
+        let mut left_out = queries::Prediction {
+            mean: rows.values().to_vec(),
+            variance: vec![1.0; 50],
+            ..Default::default()
+        };
+        let next = Attempt::first(request, 50).screened((&mut left_out, 50.0), &rows, None).unwrap();
+        next.expect("it goes on").or_its_hold_out(50)
+    }
+
+    #[test]
+    fn a_screening_never_goes_without_a_hold_out_for_lack_of_memory() {
+        let mut attempt = at_a_screenings_hold_out();
+        assert!(attempt.hold_out().is_some());
+        // Admission refuses one that the cluster cannot hold.
+        let settled = Verdict::Again(attempt.clone()).settle(&attempt, &Room([0.5; 3], false));
+        assert!(matches!(settled, Verdict::Again(next) if next.hold_out().is_some()));
+        let mut precisions = Vec::new();
+        while let Verdict::Again(next) = attempt.clone().outgrown().settle(&attempt, &AMPLE) {
+            assert!(next.hold_out().is_some() && precisions.len() < 20);
+            precisions.push(next.request.precision);
+            attempt = next;
+        }
+        precisions.dedup();
+        assert_eq!(precisions, [Mode::Double, Mode::Mixed]);
     }
 
     #[test]

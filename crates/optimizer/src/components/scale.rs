@@ -1,40 +1,15 @@
-//! Where a search looks for the parameters of a [scale](covariance::Scale). They start where the scale varies least.
+//! The centre and the terms of a [scale](covariance::Scale). Its parameters start where it varies least.
 
-use api::{Error, Optimize, Parameters, invalid};
-use covariance::{Local, MOST_EXPONENT, Model, Parameter, Role, ScaleTotals, Search, SmallFactor, Transform};
+use api::{Error, Optimize, invalid};
+use covariance::{Model, Parameter, Role, ScaleTotals, SmallFactor};
 use geometry::{Dataset, Sites};
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 
 use super::Component;
+use crate::orthogonal::Terms;
 
-/// One standard deviation of an [orthogonal](Orthogonal) term may change the logarithm of the scale by at most this.
-const MOST_CHANGE: f64 = 4.0;
 /// A term is collinear with the earlier ones if they leave less than this share of its spread.
 const COLLINEAR: f64 = 1e-6;
-/// A term adds nothing to the earlier ones, if they leave less than this share of its variance.
-const SPANNED: f64 = 1e-14;
-
-/// What a search knows of the terms of a scale.
-#[derive(Clone, Debug, Default)]
-pub struct Terms {
-    /// Over the rows. A local term counts as uncorrelated with the others, since its own parameter has a bound of zero.
-    covariances: Vec<Vec<f64>>,
-    /// Beyond this size, a term's [coordinate](Orthogonal) could put the scale out of range.
-    safe: Vec<f64>,
-    local: Option<usize>,
-}
-
-/// The terms, each less its regression on those before it, with the free ones first. A search moves in the coefficients of
-/// these, so it goes the same way wherever a column's zero is: with `lat` and its square as with `lat - 51` and its square.
-#[derive(Clone, Debug, Default)]
-pub struct Orthogonal {
-    /// The place in the model of the scale's first parameter.
-    first: usize,
-    /// Each free term in turn, with the coefficient that it has in the regression of every later term.
-    shares: Vec<(usize, Vec<f64>)>,
-    /// Of each term's coordinate.
-    bounds: Vec<[f64; 2]>,
-}
 
 /// The options with the centre of any scale, and its terms. The `sites` have those.
 pub fn decided(options: &Optimize, dataset: &Dataset, sites: &Sites) -> Result<(Optimize, Terms), Error> {
@@ -73,93 +48,8 @@ pub fn decided(options: &Optimize, dataset: &Dataset, sites: &Sites) -> Result<(
             )));
         }
     }
-    let (all, local) = (0..columns.len(), options.scale.iter().position(|it| Local::is_named(it)));
-    let apart = |a: usize, b: usize| {
-        if a != b && local.is_some_and(|it| it == a || it == b) { 0.0 } else { covariance(a, b) }
-    };
-    let covariances = all.clone().map(|a| all.clone().map(|b| apart(a, b)).collect()).collect();
-    let mut terms = Terms { covariances, safe: vec![f64::INFINITY; all.len()], local };
-    let reaches =
-        terms.orthogonal(&model, &options.fixed).reaches(sites, &model, totals.reaches(&model.scale()));
-    terms.safe =
-        reaches.iter().map(|reach| (0.99 * MOST_EXPONENT / all.len() as f64 / reach).min(1e100)).collect();
+    let terms = Terms::new((options, &model), (sites, &totals), covariance);
     Ok((Optimize { scale_centre: model.scale_centre().to_vec(), ..options.clone() }, terms))
-}
-
-impl Terms {
-    /// For a search among the parameters of this `model` that are not `fixed`.
-    pub fn orthogonal(&self, model: &Model, fixed: &Parameters) -> Orthogonal {
-        let Some(first) = model.parameters().position(|it| matches!(it.role, Role::Scale(_))) else {
-            return Orthogonal::default();
-        };
-        let (mut left, count) = (self.covariances.clone(), self.safe.len());
-        let mut found = Orthogonal { first, shares: Vec::new(), bounds: vec![[0.0; 2]; count] };
-        for term in model.names().skip(first).take(count).positions(|name| fixed.get(name).is_none()) {
-            let own = left[term].clone();
-            let variance = if own[term] > SPANNED * self.covariances[term][term] { own[term] } else { 0.0 };
-            let mut shares =
-                own.iter().map(|it| if variance > 0.0 { it / variance } else { 0.0 }).collect_vec();
-            izip!(&mut left, &shares).for_each(|(row, share)| tile::rows::add(row, -share, &own));
-            found.shares.iter().map(|it| it.0).chain([term]).for_each(|done| shares[done] = 0.0);
-            found.shares.push((term, shares));
-            let most = (MOST_CHANGE / variance.sqrt()).min(self.safe[term]);
-            // A local term that spans the map differs between rows only by each one's own error, which it leaves out. A negative
-            // parameter would read that error back.
-            found.bounds[term] = [if self.local == Some(term) { 0.0 } else { -most }, most];
-        }
-        found
-    }
-}
-
-impl Orthogonal {
-    /// How far each of them is from zero at most: over the `sites`, and as much further as the terms reach `in_file`.
-    fn reaches(&self, sites: &Sites, model: &Model, in_file: Vec<f64>) -> Vec<f64> {
-        let (scale, count) = (model.scale(), in_file.len());
-        let (mut plain, mut reaches) = (vec![0.0_f64; count], vec![0.0_f64; count]);
-        let widen = |most: &mut [f64], row: &[f64]| {
-            izip!(most, row).for_each(|(most, it)| *most = most.max(it.abs()))
-        };
-        for site in 0..sites.len() {
-            let mut row = (0..count).map(|term| scale.centred(term, sites, site)).collect_vec();
-            widen(&mut plain, &row);
-            self.take_off_earlier(&mut row);
-            widen(&mut reaches, &row);
-        }
-        let beyond = izip!(in_file, plain).map(|(all, some)| (all - some).max(0.0));
-        izip!(reaches, beyond).map(|(reach, beyond)| reach + beyond).collect()
-    }
-
-    /// Turns a `row` of the terms into one of these.
-    fn take_off_earlier(&self, row: &mut [f64]) {
-        for (term, shares) in &self.shares {
-            tile::rows::add(row, -row[*term], shares);
-        }
-    }
-
-    /// The same model, with each free parameter of its scale replaced by its coordinate.
-    pub fn coordinates(&self, model: &Model) -> Model {
-        let mut values = model.values().to_vec();
-        for (term, shares) in &self.shares {
-            values[self.first + term] += tile::dot(shares, &model.values()[self.first..][..shares.len()]);
-        }
-        model.with_values(&values)
-    }
-
-    /// The inverse of that.
-    pub fn parameters(&self, model: &Model) -> Model {
-        let mut values = model.values().to_vec();
-        for (term, shares) in self.shares.iter().rev() {
-            values[self.first + term] -= tile::dot(shares, &values[self.first..][..shares.len()]);
-        }
-        model.with_values(&values)
-    }
-
-    /// Where the coordinate of a parameter is sought, if that is of the scale.
-    pub fn search(&self, parameter: &Parameter, start: f64) -> Option<Search> {
-        let Role::Scale(term) = parameter.role else { return None };
-        let [least, most] = self.bounds[term];
-        Some(Search { start, least, most, transform: Transform::Identity })
-    }
 }
 
 pub struct Scale;

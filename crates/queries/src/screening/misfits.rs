@@ -15,6 +15,10 @@ pub const FEWEST_SENSORS: usize = 12;
 pub const MEDIAN_SIZE: f64 = 0.6745;
 /// Three standard errors of a variance that is read off a median of squares, times the root of their number.
 const BY_CHANCE: f64 = 7.0;
+/// A sensor's level is usual within so many spreads.
+const USUAL: f64 = 4.0;
+/// The margin on the mean square of those, times the root of their number.
+const OF_MEAN: f64 = 3.0;
 /// Whole sensors are believed to vary by at least this share of what the model says. A mean with a term for each leaves no spread at all.
 pub const LEAST_OF_WHOLES: f64 = 1.0 / 16.0;
 
@@ -50,9 +54,13 @@ pub fn of_wholes(series: &Series, sums: &[[f64; 2]]) -> Vec<Option<f64>> {
         let count = Some(scores.len()).filter(|&count| count >= FEWEST_SENSORS)?;
         // Faulty sensors move the estimated mean, and with it all the others alike.
         let centre = median(scores.clone())?;
-        let shown = median(scores.iter().map(|it| (it - centre).powi(2)).collect())? / MEDIAN_SIZE.powi(2);
-        let by_chance = BY_CHANCE / (count as f64).sqrt();
-        Some((shown - by_chance).max((shown * (1.0 + by_chance)).clamp(f64::MIN_POSITIVE, 1.0)))
+        let mut squares = Vec::from_iter(scores.iter().map(|it| (it - centre).powi(2)));
+        let shown = median(squares.clone())? / MEDIAN_SIZE.powi(2);
+        // The mean of the usual squares scatters much less than a median does, and so needs less of a margin.
+        squares.retain(|&it| it <= USUAL * USUAL * shown);
+        let kept = squares.len() as f64;
+        let at_most = squares.iter().sum::<f64>() / (kept - 1.0) * (1.0 + OF_MEAN / kept.sqrt());
+        Some((shown - BY_CHANCE / (count as f64).sqrt()).max(at_most.clamp(f64::MIN_POSITIVE, 1.0)))
     };
     let mut known = HashMap::new();
     let of_sensor =
