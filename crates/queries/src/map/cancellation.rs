@@ -14,8 +14,6 @@ const OF_MEAN: f64 = 0.1;
 const OF_VARIANCE: f64 = 0.1;
 /// The errors of a site's kriging are correlated over at most about so many of its stations.
 const CORRELATED: f64 = 64.0;
-/// About the rounding of a solution's product with the scaled matrix, over the size of that solution.
-const SOLVED: f64 = 4.0 * f64::EPSILON;
 
 /// What the Gram matrix of the data's vectors loses with a site.
 pub(super) struct Lost {
@@ -57,11 +55,10 @@ pub(super) struct Errors {
 impl Errors {
     /// The row was `kriged` at a site with so many `stations`. Its variance would be `known` if the mean and the effects were, and
     /// their fit adds the `doubt`. `pull` is its gaps times the covariance matrix of that fit, and `residual` is the values less the fit.
-    /// `least` is the least `known` of any row.
     pub fn new(
         checked: &Checked,
         (kriged, stations): (&Kriged, usize),
-        [known, doubt, least]: [f64; 3],
+        [known, doubt]: [f64; 2],
         [pull, residual]: [&Lengths; 2],
     ) -> Self {
         // The site's own values leak into its kriging.
@@ -70,20 +67,13 @@ impl Errors {
         let whole = (pull.lost.powi(2) + doubt).sqrt();
         let (of_whole, of_lost) = (checked.mean_error() * whole, kriged.rounding / known * pull.lost);
         let of_sums = f64::EPSILON * pull.reach;
-        // Each vector's solution is rounded by itself, so nothing of that cancels in a combination.
-        let [of_pull, of_residual] = [pull, residual].map(|it| SOLVED * it.reach / (known * least).sqrt());
         Self {
             mean: leaked
                 + pull.probed * (2.0 + residual.probed)
                 + of_whole * (1.0 + residual.lost)
                 + of_lost * residual.lost
-                + of_sums * residual.reach
-                + of_pull * residual.lost
-                + (known.sqrt() + pull.lost + of_pull) * of_residual,
-            variance: (pull.probed + of_lost) * pull.lost
-                + of_whole * whole
-                + of_sums * pull.reach
-                + 2.0 * (known.sqrt() + pull.lost + of_pull) * of_pull,
+                + of_sums * residual.reach,
+            variance: (pull.probed + of_lost) * pull.lost + of_whole * whole + of_sums * pull.reach,
         }
     }
 

@@ -29,8 +29,6 @@ struct Refit<'a> {
     kriged: &'a [f64],
     /// Of each of the data's rows.
     noises: Vec<f64>,
-    /// The least variance of any row, if the mean and the effects were known.
-    least_variance: f64,
     /// How many rows each level of the effects has.
     level_sizes: Vec<f64>,
     /// The plain Gram matrix of the mean's terms, over all rows.
@@ -47,23 +45,20 @@ pub(super) fn prediction(
     let (setup, rows, count) = (&mapping.setup, mapping.values.len(), mapping.fitted_vectors());
     let (indicators, terms) =
         setup.design.vectors()[1..mapping.fitted_vectors()].split_at(setup.effects.levels);
-    let mut refit = Refit {
-        least_variance: 0.0,
+    // Only the symmetric part of the check's Gram matrix is right to second order.
+    let entry = |a: usize, b: usize| checked.gram[a * setup.data_vectors() + b];
+    let refit = Refit {
         noises: lone::noises(mapping),
         level_sizes: indicators[setup.effects.blocks.range(0)]
             .iter()
             .map(|indicator| indicator.iter().sum())
             .collect(),
         squares: terms.iter().cartesian_product(terms).map(|(a, b)| dot(a, &**b)).collect(),
-        gram: Rows::from_fn(count, count, |a, b| checked.gram[a * setup.data_vectors() + b]),
+        gram: Rows::from_fn(count, count, |a, b| entry(a, b).midpoint(entry(b, a))),
         mapping,
         checked,
         kriged,
     };
-    let known =
-        |(row, station): (u32, u32)| refit.kriged(station).variance.max(0.0) + refit.noises[row as usize];
-    refit.least_variance =
-        sites.each().flat_map(|it| refit.rows(it)).map(known).fold(f64::INFINITY, f64::min).max(f64::EPSILON);
     let mut all = Prediction {
         mean: (0..rows).map(|row| mapping.value(row)[0]).collect(),
         variance: vec![f64::INFINITY; rows],
@@ -134,12 +129,7 @@ impl Refit<'_> {
             let (kriged, doubt) = (self.kriged(station), dot(&pulls[nth], &gaps[nth]));
             let known = kriged.variance + self.noises[row as usize] + setup.joined_effect().unwrap_or(0.0);
             let (variance, lengths) = (known + doubt, [&of_pull, &of_residual]);
-            let errors = Errors::new(
-                self.checked,
-                (&kriged, stations.len()),
-                [known, doubt, self.least_variance],
-                lengths,
-            );
+            let errors = Errors::new(self.checked, (&kriged, stations.len()), [known, doubt], lengths);
             errors.are_small_beside(variance).then_some(())?;
             found.push((row as usize, dot(&residual[0], &gaps[nth]), variance));
         }
