@@ -7,7 +7,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A loan's result file may outlive the loan, if a fit without a loan records the same result and is then cancelled (`note_loan`). Its owner can still delete it | reading |
 | At a load of 180 to 300, an evaluation of 3 s waited 99 s behind a run that was 16% done | seen once; another waited 136 s |
 | Of eight solids that `layouts.py` drew, seed 906 was `too_large` after 555 s | seen once |
-| A screening misses moderate jumps of a whole network, and usually two of 14 sensors that are 60 too high under fitted parameters | seen |
+| A screening misses moderate jumps of a whole network, and in a third of networks two of 14 sensors that are 60 too high under fitted parameters | seen |
 | Under a quadratic trend, three faulty sensors of 24 can get sound ones flagged | [measured](bugs/faulty-mountain-station.md) |
 | R withholds the p-value of stations under `network` even if the static and the effects' variances are fixed at 0 | seen |
 | A smooth field on roads takes twice as long as with 2bd36ceb over three points, and 1.7 times the memory, since a series drops degrees on top of its tolerance | [measured](runs/later-paths-against-2bd36ceb.md#the-roads) |
@@ -16,7 +16,7 @@ Each comes from reading or from one sighting, by independent testing or review o
 | After refusing 99 million rows, a node worked for 14 s more | seen once |
 | A killed first start leaves a `ledger.part.*` behind | seen |
 | Stand-in threads pass the limit of one worker for each 384 MiB | reading |
-| A validation scores rows that are set aside if under three rows are left, or if those all have one value | seen |
+| A validation scores rows that are set aside if only one row is left, whose prediction is then from those | seen |
 | A validation leaves out sound rows if the precise ones are nearly constant, 10,000 times less noisy, and the fit has collapsed onto them. It prints their number | reading |
 | R's `readRDS(f)$parameters`, and bare `Parameters` that an earlier Python pickled, are not checked in a new session that has not met their fit | reading |
 | After a recovery, a client that gives up on a lost evaluation cancels by its bare `seq`, which may by then be another thread's in the same fit. That thread gets an error | reading |

@@ -23,7 +23,7 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 - Two kinds of thread have no watch: those that make records of a stored form for other members, and the tasks that add up sums. The first also start before the run's reservation has come.
   To make them wait for it could deadlock overlapping gangs. At 130 bytes a row they take under a twentieth of what the ledger has admitted the run with, and [no search](../runs/tight-nodes.md) has shown harm.
 - The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
-- A screening goes without a [hold-out](../decisions/hold-outs.md) that is too large, and no warning says so. That is from reading: on three tight nodes, with up to 4,000 wild rows, all were still flagged.
+- A screening went without a [hold-out](../decisions/hold-outs.md) that was too large, in silence. That is [mended](screening-under-options.md).
 - A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
 - Draws, leaving out whole sites, screening and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
   They need algorithms that work by pieces. A model in time [now has a stored form](../decisions/space-and-time.md), and its case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.

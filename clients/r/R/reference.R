@@ -3,8 +3,8 @@
 
 # A field is plain to see if it raises the log-likelihood this far above that of noise alone.
 PLAIN_FIELD <- 20
-# It does if its variance is so many standard errors from zero.
-PLAIN_VARIANCE <- 10
+# It does if its variance and its range are each so many standard errors from zero. A field without a range is only noise.
+PLAIN_ERRORS <- 10
 # Otherwise, the error of a term that varies over the whole region is known to about this many degrees of freedom.
 SMOOTH_DF <- 3
 # It has fewer, down to one, unless the data are worth this many independent observations of the term for each.
@@ -141,8 +141,8 @@ ratio_tail <- function(large, others, statistic, df) {
 # A weak field hides in the terms of the mean: its estimate shrinks, and with it their standard errors.
 has_plain_field <- function(fit) {
   if (length(grep("^(nugget|scale_|slope_variance|effect_variance)", names(fit$parameters))) == 1) return(gain_over_noise(fit) > PLAIN_FIELD)
-  errors <- sqrt(diag(fit$vcov$covariance))
-  isTRUE(fit$parameters[["variance"]] > PLAIN_VARIANCE * errors["variance"]) || gain_over_the_rest(fit) > PLAIN_FIELD
+  own <- c("variance", "range")
+  isTRUE(all(fit$parameters[own] > PLAIN_ERRORS * sqrt(diag(fit$vcov$covariance))[own])) || gain_over_the_rest(fit) > PLAIN_FIELD
 }
 
 # How far the field raises the log-likelihood above that of all else in the model: kinds, a scale, effects and slopes. The

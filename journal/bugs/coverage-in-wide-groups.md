@@ -1,0 +1,13 @@
+# Holding out whole days silenced the warning of uneven coverage
+
+**Found by** the independent testing of statistics.
+
+**How it showed.** With `--group day`, coverage was 77% in one half of the map and 100% in the other, and nothing warned. Nor did it with blocks of a third of the map.
+
+**Cause.** Each row counted at the place of its group's first row, since a group's errors are alike. Every day begins with the same station.
+
+**Fix** (`optimizer/src/coverage.rs`). Each row counts at its own place, with its group's number. Regions must differ by more than their parts do, and by more than the groups within them do. If only the first holds and there are under 16 groups, the warning says that it cannot tell.
+
+**Cost.** `POST /v1/scores` takes one more number a row, and reserves 16 MiB in place of 8.
+
+**Tests.** `numbers/holding_out_whole_days_silences_the_warning_of_uneven_coverage`, and `groups_of_any_width_neither_hide_a_difference_nor_make_one` beside the code.
