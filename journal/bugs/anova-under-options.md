@@ -1,0 +1,22 @@
+# R found effects in flat data, under the newer options
+
+> Its reference knew nothing of kinds, scales, effects or slopes.
+
+**Found by** the independent testing of statistics.
+
+**How it showed.** `anova`, `summary` and `confint` rejected a true hypothesis in 18% of datasets under a slope with few knots, and in 19% under `nugget_by` with a weak field.
+
+**Causes.** A field counted as plain if the fit was 20 above noise with one nugget, so what kinds, a scale, effects or slopes gained was credited to the field.
+And a variance that only a few knots, levels or rows show was taken as known, though it is often estimated at zero in just the fits that mislead.
+
+**Fix** (`clients/r/R/reference.R` and `components.R`).
+
+- Under any of those options the cluster fits the model without its field, once, unless the variance and the range are both ten standard errors from zero. We first asked that of the variance alone, but a field of next to no range stands in for a nugget, and 11% were still rejected.
+- Each such variance gives degrees of freedom by Satterthwaite's rule, from the design alone: the patches of a slope's surface, the levels, or the rows of a kind.
+- A fit with `local` gets no p-values, as the manual says. A second pollutant's rows are weighed in their own unit, and a scale's parameters are moved by their standard errors, not in proportion.
+
+The constants are chosen and then measured, not derived. A slope's coefficient on few knots has one degree of freedom, which is cautious: none of 120 datasets rejects.
+
+**Cost.** One more fit for some summaries. Without a cluster, the field is taken to be weak.
+
+**Tests.** `fits/anova_finds_an_effect_of_a_slope_whose_surface_has_few_knots`, `fits/anova_takes_unequal_nuggets_for_a_plain_field_and_finds_a_trend`, and the study `terms` in `test_calibration_of_options.py`.
