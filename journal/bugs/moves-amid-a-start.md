@@ -27,7 +27,11 @@ Seeds 4005342, 4011622, 4016801 and 4017563 moved a voter after the third node h
 It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
 Only the scene of random faults has this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.
 
-## Still open
+## One folder counted twice
 
-At ed0e8cf2, one of 20,000 fresh seeds from 6000000 on fails: `scripts/simulate 6018800`. Four nodes run, and one gets a new address while another is cut off. Two seconds later all four stop, and further restarts and a cut follow.
-Once all is healed, the nodes wait for the old address, and were still waiting after two minutes. The checks of lost data come after that wait, so they did not run. It was not traced, and is not mended.
+Seed 6018800 failed at ed0e8cf2, and the independent testing of storage traced it. Four nodes ran, and a voter's folder came back at a new address before the old one was evicted. The leader counted five nodes, and gave both addresses a vote.
+If all stopped amid that change, the gate needed the old address, for which the folder no longer spoke.
+
+A change from three voters to five now waits, as one among three does, until every voter of the new set has taken a fresh entry. To count by the disks' ids was the other option. It fails once the old address has been evicted, and it would deny a vote to a copied folder.
+
+**Test.** `hangs/a_moved_voter_counts_twice_and_a_stop_then_keeps_the_cluster_down`.

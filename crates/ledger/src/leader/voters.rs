@@ -83,9 +83,10 @@ pub fn choose(
 ///
 /// A change cannot be called off, so one that counted on a node that has just died would stop the cluster. And after a restart
 /// three voters need all three disks. A newcomer may be a silent voter's folder at a new address, which can speak for only one
-/// seat. So those two must not be among three voters together.
+/// seat. So those two must not be among three voters together, nor in a change from three to five.
 fn needed_for_a_change(present: &BTreeSet<SocketAddr>, wanted: &BTreeSet<SocketAddr>) -> usize {
-    if wanted.len() == 3 && !wanted.is_subset(present) { 3 } else { wanted.len() / 2 + 1 }
+    let needs_every_disk = !wanted.is_subset(present) && present.len().min(wanted.len()) <= 3;
+    if needs_every_disk { wanted.len() } else { wanted.len() / 2 + 1 }
 }
 
 /// Has `choose` pass over as many of the nodes with `full` disks as costs no seat, and gives no zone half the votes.

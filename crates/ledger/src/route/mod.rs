@@ -75,6 +75,7 @@ struct Guess {
     /// Whether the target is only another node's word. Its own hint is then not followed: hints can form a ring.
     hearsay: bool,
     turn: usize,
+    seeds_turn: usize,
     /// Nodes that could not be called. A leader among them is called through another voter.
     shunned: BTreeSet<SocketAddr>,
     /// Why another node said it was kept at the gate, and when.
@@ -84,10 +85,11 @@ struct Guess {
 impl Router {
     pub fn new(context: Arc<Context>) -> Self {
         let writes = Mutex::new(Writes { sender: rand::random(), next: 0, open: BTreeSet::new() });
+        // Nodes that search together begin with different voters and seeds.
+        let turn = rand::random::<u16>().into();
         Self {
             context,
-            // Nodes that start together begin with different seeds.
-            guess: Mutex::new(Guess { turn: rand::random::<u16>().into(), ..Guess::default() }),
+            guess: Mutex::new(Guess { turn, seeds_turn: turn, ..Guess::default() }),
             proven: watch::Sender::default(),
             writes,
             is_searching: watch::Sender::new(true),

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use record::state::Outcome;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{FIRST_PAUSE, Router, calls_for_a_relay};
+use super::{FIRST_PAUSE, Guess, Router, calls_for_a_relay};
 use crate::wire::{Answer, Beat, Call, Request, Service};
 use crate::{Error, seat};
 
@@ -31,6 +31,22 @@ enum Reason {
     InTurn,
 }
 
+/// One heartbeat on its way.
+struct Search {
+    beat: Beat,
+    /// Whether its calls may say how long they are to be held.
+    may_hold: bool,
+    /// The nodes that owe it an answer.
+    called: BTreeSet<SocketAddr>,
+    /// Those of them that should answer by themselves. If another settles the heartbeat first, the way to them is cut.
+    expected: BTreeSet<SocketAddr>,
+    next: Option<(SocketAddr, Reason)>,
+    /// The voter that has last named a leader, and so can relay to it.
+    informant: Option<SocketAddr>,
+    /// When the next call is.
+    due: Instant,
+}
+
 impl Router {
     /// Sends a heartbeat until a leader answers it, or the call timeout is over.
     pub async fn beat(&self, beat: Beat) -> Outcome {
@@ -43,104 +59,137 @@ impl Router {
         outcome
     }
 
-    async fn search(&self, mut beat: Beat) -> Outcome {
-        let (mut calls, mut called) = (FuturesUnordered::new(), BTreeSet::new());
-        // Those that should have answered at once. If another settles the heartbeat first, the way to them is cut.
-        let mut expected = BTreeSet::new();
+    async fn search(&self, beat: Beat) -> Outcome {
         let (mut office, mut proven) = (self.context.office.subscribe(), self.proven.subscribe());
         let is_first = self.unanswered_beats.load(Relaxed) == 0;
-        let mut next = proven.borrow_and_update().filter(|_| is_first).map(|node| (node, Reason::Proven));
-        let (mut due, mut may_hold) = (Instant::now(), self.context.may_choose_hold());
+        let mut search = Search {
+            may_hold: self.context.may_choose_hold(),
+            beat,
+            called: BTreeSet::new(),
+            expected: BTreeSet::new(),
+            next: proven.borrow_and_update().filter(|_| is_first).map(|node| (node, Reason::Proven)),
+            informant: None,
+            due: Instant::now(),
+        };
+        let mut calls = FuturesUnordered::new();
         loop {
             tokio::select! {
-                () = sleep_until(due) => {
-                    if office.borrow_and_update().is_some() && !called.contains(&self.context.address) {
-                        next = Some((self.context.address, Reason::Proven));
+                () = sleep_until(search.due) => {
+                    let leads = office.borrow_and_update().is_some();
+                    for (node, reason) in self.whom_to_call(&mut search, leads) {
+                        calls.push(self.send(node, reason, self.call_for(node, reason, &search)));
+                        search.called.insert(node);
+                        search.expected.extend(Some(node).filter(|_| reason != Reason::InTurn));
                     }
-                    let known = next.take().filter(|(node, _)| !called.contains(node));
-                    if known.is_none() {
-                        self.begin_search();
-                    }
-                    let Some((node, reason)) = known.or_else(|| Some((self.next_in_turn(&called)?, Reason::InTurn))) else {
-                        due = Instant::now() + self.context.config.tick();
-                        continue;
-                    };
-                    due = Instant::now() + self.patience(reason, &beat);
-                    self.unanswered_beats.fetch_add(1, Relaxed);
-                    calls.push(self.send(node, reason, self.call_for(node, reason, (&beat, may_hold), &called)));
-                    called.insert(node);
-                    expected.extend(Some(node).filter(|_| reason != Reason::InTurn));
                 }
                 Some((node, reason, answer)) = calls.next() => {
-                    called.remove(&node);
-                    expected.remove(&node);
-                    match answer {
-                        Ok(Answer::Settled(outcome)) if *outcome != Err(Error::Unavailable) => {
-                            expected.remove(&self.context.address);
-                            self.guess.lock().shunned.append(&mut expected);
-                            self.prove(node);
-                            return *outcome;
-                        }
-                        // A named node's own hint is not followed, since hints can form a ring.
-                        Ok(Answer::Elsewhere(Some(leader)))
-                            if reason != Reason::Named && leader != self.context.address && !called.contains(&leader) =>
-                        {
-                            (next, due) = (Some((leader, Reason::Named)), Instant::now() + self.context.stagger());
-                            continue;
-                        }
-                        // It has the heartbeat already, and may have been elected only now.
-                        Ok(Answer::Elsewhere(Some(leader))) if called.contains(&leader) => {
-                            if expected.insert(leader) {
-                                due = Instant::now() + self.patience(Reason::Named, &beat);
-                            }
-                            continue;
-                        }
-                        Ok(Answer::HeldUp(why)) => self.guess.lock().held_up = Some((why, Instant::now())),
-                        // Format 17 cannot read of a full disk, and format 23 not of a hold.
-                        Err(transport::Error::Unread) if may_hold || beat.health.is_full => {
-                            (may_hold, beat.health.is_full) = (false, false);
-                            (next, due) = (Some((node, reason)), Instant::now());
-                            continue;
-                        }
-                        Err(error) if calls_for_a_relay(&error, reason == Reason::Named) => {
-                            self.guess.lock().shunned.insert(node);
-                        }
-                        _ => {}
-                    }
-                    self.begin_search();
-                    if called.is_empty() || next.is_none() && expected.is_empty() && self.is_early() {
-                        due = due.min(Instant::now() + self.pause());
+                    if let Some(outcome) = self.take_answer(&mut search, (node, reason), answer) {
+                        return outcome;
                     }
                 }
-                Ok(()) = office.changed() => if office.borrow().is_some() { due = Instant::now() },
+                Ok(()) = office.changed() => if office.borrow().is_some() { search.due = Instant::now() },
                 // Another request has found the leader.
-                Ok(()) = proven.changed() => if let Some(node) = proven.borrow().filter(|it| !called.contains(it)) {
-                    (next, due) = (Some((node, Reason::Named)), Instant::now());
-                },
-                () = seat::next_election(&self.context) => due = Instant::now(),
+                Ok(()) = proven.changed() => {
+                    if let Some(node) = proven.borrow().filter(|it| !search.called.contains(it)) {
+                        (search.next, search.due) = (Some((node, Reason::Named)), Instant::now());
+                    }
+                }
+                () = seat::next_election(&self.context) => search.due = Instant::now(),
             }
         }
     }
 
-    fn begin_search(&self) {
-        self.is_searching.send_if_modified(|is_searching| !std::mem::replace(is_searching, true));
+    /// The calls that are due now. It also sets the time of the next.
+    fn whom_to_call(&self, search: &mut Search, leads: bool) -> Vec<(SocketAddr, Reason)> {
+        let is_free = |(node, _): &(SocketAddr, Reason)| !search.called.contains(node);
+        let own = leads.then_some((self.context.address, Reason::Proven));
+        let due = match own.filter(is_free).or(search.next.take().filter(is_free)) {
+            Some(known) => vec![known],
+            None => {
+                self.is_searching.send_if_modified(|is_searching| !std::mem::replace(is_searching, true));
+                let informant = search.informant.take().filter(|node| !search.called.contains(node));
+                let nodes = informant.map_or_else(|| self.next_in_turn(&search.called), |node| vec![node]);
+                nodes.into_iter().map(|node| (node, Reason::InTurn)).collect()
+            }
+        };
+        let wait =
+            due.first().map_or(self.context.config.tick(), |&(_, why)| self.patience(why, &search.beat));
+        search.due = Instant::now() + wait;
+        self.unanswered_beats.fetch_add(due.len() as u32, Relaxed);
+        due
+    }
+
+    /// Returns the outcome if the `answer` settles the heartbeat.
+    fn take_answer(
+        &self,
+        search: &mut Search,
+        (node, reason): (SocketAddr, Reason),
+        answer: Result<Answer, transport::Error>,
+    ) -> Option<Outcome> {
+        search.called.remove(&node);
+        search.expected.remove(&node);
+        // If the named node answers and does not lead, the informant is out of date.
+        search.informant.take_if(|_| reason == Reason::Named && answer.is_ok());
+        match answer {
+            Ok(Answer::Settled(outcome)) if *outcome != Err(Error::Unavailable) => {
+                search.expected.remove(&self.context.address);
+                self.guess.lock().shunned.append(&mut search.expected);
+                self.prove(node);
+                return Some(*outcome);
+            }
+            // A named node's own hint is not followed, since hints can form a ring.
+            Ok(Answer::Elsewhere(Some(leader)))
+                if reason != Reason::Named && leader != self.context.address =>
+            {
+                search.informant = Some(node);
+                if !search.called.contains(&leader) {
+                    search.next = Some((leader, Reason::Named));
+                    search.due = Instant::now() + self.context.stagger();
+                } else if search.expected.insert(leader) {
+                    // It has the heartbeat already, and may have been elected only now.
+                    search.due = Instant::now() + self.patience(Reason::Named, &search.beat);
+                }
+                return None;
+            }
+            Ok(Answer::HeldUp(why)) => self.guess.lock().held_up = Some((why, Instant::now())),
+            // Format 17 cannot read of a full disk, and format 23 not of a hold.
+            Err(transport::Error::Unread) if search.may_hold || search.beat.health.is_full => {
+                (search.may_hold, search.beat.health.is_full) = (false, false);
+                (search.next, search.due) = (Some((node, reason)), Instant::now());
+                return None;
+            }
+            Err(error) if calls_for_a_relay(&error, reason == Reason::Named) => {
+                self.guess.lock().shunned.insert(node);
+            }
+            _ => {}
+        }
+        let awaits_nothing = search.next.is_none() && search.expected.is_empty();
+        if awaits_nothing && (search.called.is_empty() || self.is_early()) {
+            search.due = search.due.min(Instant::now() + self.pause());
+        }
+        None
     }
 
     fn is_early(&self) -> bool {
         self.unanswered_beats.load(Relaxed) < QUICK_CALLS
     }
 
-    /// The next contact that has no call of this search. Those that are shunned are left out at first, unless all are.
-    fn next_in_turn(&self, called: &BTreeSet<SocketAddr>) -> Option<SocketAddr> {
-        let (contacts, mut guess) = (self.context.contacts(), self.guess.lock());
-        let voters = self.context.directory.borrow().voters.clone();
-        let places = || (1..=contacts.len()).map(|step| (guess.turn + step) % contacts.len());
-        let is_free = |place: &usize| !called.contains(&contacts[*place]);
-        let is_likely =
-            |place: &usize| !guess.shunned.contains(&contacts[*place]) && voters.contains(&contacts[*place]);
-        let likely = places().filter(is_free).find(is_likely).filter(|_| self.is_early());
-        guess.turn = likely.or_else(|| places().find(is_free))?;
-        Some(contacts[guess.turn])
+    /// The next voter that is not `called` already. Those that are shunned are left out at first, unless all are.
+    ///
+    /// Later a seed is called beside it, in case the votes have moved. A seed without a vote names no leader, so it must not
+    /// take a voter's turn.
+    fn next_in_turn(&self, called: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
+        let known = self.context.directory.borrow().voters.clone();
+        let (voters, seeds): (Vec<_>, Vec<_>) =
+            self.context.contacts().into_iter().partition(|node| known.contains(node));
+        let mut guess = self.guess.lock();
+        let Guess { turn, seeds_turn, shunned, .. } = &mut *guess;
+        let is_free = |node: &SocketAddr| !called.contains(node);
+        let is_likely = |node: &SocketAddr| is_free(node) && !(self.is_early() && shunned.contains(node));
+        let voter = take_turn(&voters, turn, is_likely).or_else(|| take_turn(&voters, turn, is_free));
+        let wants_a_seed = voters.is_empty() || !self.is_early();
+        let seed = wants_a_seed.then(|| take_turn(&seeds, seeds_turn, is_free)).flatten();
+        voter.into_iter().chain(seed).collect()
     }
 
     /// How long a call is waited for, before another node is called beside it.
@@ -150,7 +199,9 @@ impl Router {
             Reason::Proven => self.context.beat_interval() + config.beat() / 2,
             Reason::Named if !self.context.spread().is_zero() => self.context.spread() * 2 + config.tick(),
             // A join can wait, and a whole cluster may be joining.
-            _ if self.is_early() && beat.version.is_some() => config.tick(),
+            _ if beat.version.is_some() && (self.is_early() || self.context.spread().is_zero()) => {
+                config.tick()
+            }
             _ => self.context.backoff().mul_f64(rand::random_range(0.5..1.0)).max(config.beat()),
         }
     }
@@ -162,14 +213,8 @@ impl Router {
         longest.mul_f64(rand::random_range(0.5..1.0))
     }
 
-    /// `called` has the nodes that owe this search an answer.
-    fn call_for(
-        &self,
-        node: SocketAddr,
-        reason: Reason,
-        (beat, may_hold): (&Beat, bool),
-        called: &BTreeSet<SocketAddr>,
-    ) -> Call {
+    fn call_for(&self, node: SocketAddr, reason: Reason, search: &Search) -> Call {
+        let Search { beat, may_hold, called, .. } = search;
         let mut relay_to = self.guess.lock().shunned.clone();
         relay_to.remove(&node);
         let hold = if reason == Reason::Proven {
@@ -182,7 +227,7 @@ impl Router {
             relay_to.extend(Some(node).filter(|node| self.context.directory.borrow().voters.contains(node)));
             Some(self.context.stagger())
         };
-        let beat = Beat { hold: hold.filter(|_| may_hold), ..beat.clone() };
+        let beat = Beat { hold: hold.filter(|_| *may_hold), ..beat.clone() };
         Call { request: Request::Beat(beat), relay_to: Vec::from_iter(relay_to) }
     }
 
@@ -207,4 +252,15 @@ impl Router {
             answer => (node, reason, answer),
         }
     }
+}
+
+/// The first of the `nodes` after the one whose `turn` it was, of those that are wanted.
+fn take_turn(
+    nodes: &[SocketAddr],
+    turn: &mut usize,
+    is_wanted: impl Fn(&SocketAddr) -> bool,
+) -> Option<SocketAddr> {
+    *turn =
+        (1..=nodes.len()).map(|step| (*turn + step) % nodes.len()).find(|&place| is_wanted(&nodes[place]))?;
+    Some(nodes[*turn])
 }
