@@ -8,7 +8,7 @@ And all code for other rows assumed that a term's coefficient is estimated afres
 ## The design
 
 **The record.** `scale_bases` and `slope_bases` say what each variable took from the fit's rows: its levels, what it has learnt, a digest of its cells, its units and constants, and whether it reads the longitude.
-`api/src/bases.rs` is the one comparison. The fields travel in `optimize.data`, which the ledger does not read, so no format changes. An earlier node passes over them, so clients still send `scale_basis`.
+`mark_bases` does the same for R's computed times and kinds. `api/src/bases.rs` is the one comparison. The fields travel in `optimize.data`, which the ledger does not read, so no format changes. An earlier node passes over them, so clients still send `scale_basis`.
 
 **Other rows get the fit's basis where they can.**
 
@@ -26,6 +26,7 @@ And all code for other rows assumed that a term's coefficient is estimated afres
 - **Comparing what was learnt within a tolerance.** A centre of 1e-17 has no size to be relative to, and the client does not see the input of a nested call. A digest of the cells needs no tolerance. The scale's centre does have one, from its terms' deviations.
 - **Recording the levels of every slope.** A term that is 1 for one level is the same whatever other levels there are, so that would refuse sound work. Only other codings record them.
 - **Turning the shell's coordinate itself.** A site at 2 degrees beside data at 350 becomes 362, which no dataset may have. The term gets a column of its own.
+- **Refusing every function that is not known to go row by row, on R's later rows.** That broke programs that were right. Such a variable passes if the fit's rows and the later ones give the same apart as together.
 - **Refusing `at - as.Date(...)` at new sites in R.** Saved fits with it were right unless a new site changed the unit. The unit is kept instead.
 
 ## What is still not checked
@@ -33,7 +34,7 @@ And all code for other rows assumed that a term's coefficient is estimated afres
 - A plain column in another unit, and numbers that were rounded to 10 digits. Nothing tells those from sound input.
 - Python's bare `Parameters` that a release without records pickled, and R's parameters that were taken from a saved fit before the package was loaded.
 - The levels and longitudes of a fit that the shell of 5f7bdd7f saved, since its JSON has neither them nor its rows.
-- R's `nugget_by` that depends on the other rows is refused for later rows only if a trial shows that. To refuse every function that is not known would break programs that are right.
+- R's `nugget_by` that depends on the other rows, in a likelihood of other rows. `predict(data =)` refuses it.
 
 ## The search
 

@@ -1,11 +1,12 @@
-# What the variables of a scale or a slope have taken from a model's rows, as a fit's record has it.
+# What the variables of a scale, a slope or a mark have taken from a model's rows, as a fit's record has it.
 
 # The model, with the fields of that record which say so.
 with_bases <- function(model) {
   spread <- model[["spread"]]
   of_slope <- function(name) bases_of(model, model, variables_of_coefficient(model, name), needs_levels = FALSE)
   of_slopes <- lapply(model[["slopes"]], of_slope)
-  all_terms <- c(stats::delete.response(model$terms), spread$terms)
+  marks <- model[["marks"]][intersect(names(model[["marks"]]), c("time", "nugget_by"))]
+  all_terms <- c(stats::delete.response(model$terms), spread$terms, marks)
   longitudes <- if (any(longitude_of(model) %in% unlist(lapply(all_terms, all.vars)))) {
     range(if (is.null(model[["meridian"]])) model$sites[, 1] else nearest_longitudes(model$sites[, 1], model$meridian))
   }
@@ -17,6 +18,7 @@ with_bases <- function(model) {
   is_fitted <- !is.null(model[["fitted"]])
   model$bases <- Filter(length, list(
     scale_bases = of_scale, slope_bases = if (any(lengths(of_slopes))) of_slopes,
+    mark_bases = Filter(length, lapply(marks, basis_of_mark, model)),
     scale_deviations = I(vapply(spread$columns, deviation, 0, USE.NAMES = FALSE)),
     longitudes = if (!is_fitted) I(as.double(longitudes))
   ))
@@ -43,13 +45,26 @@ bases_of <- function(model, part, places, needs_levels) {
   stats::setNames(bases, as.character(names(bases)))
 }
 
+# Of the times, or of the labels that choose the nugget.
+basis_of_mark <- function(mark, model) {
+  model$learnt <- c(model[["learnt"]], model[["learnt_of_kinds"]])
+  # Times that are dates count days, whatever they were made of.
+  if (isTRUE(model[["dated"]]) && identical(mark, model$marks[["time"]])) return(NULL)
+  Filter(length, list(
+    learnt = if (!is.null(attr(mark, "saved"))) as_utf8(deparse1(saved_mark(mark))),
+    settings = settings_of(model, mark[[2]], NULL),
+    reads_longitude = if (any(longitude_of(model) %in% all.vars(mark))) TRUE
+  ))
+}
+
 # Of a variable of the `terms` that depends on all its rows: what it has `saved` of those, and their digest.
 learnt_by <- function(model, terms, written, saved) {
   columns <- intersect(all.vars(written), names(model[["learnt"]]))
   has_inputs <- length(columns) && all(columns %in% names(model[["inputs"]]))
   if (has_inputs) saved <- with_units(saved, model$inputs, terms)
   is_tied <- deparse1(written) %in% model[["tied"]]
-  if (identical(saved, written) && !is_tied) return(NULL)
+  # Later rows have been tried beside the fit's.
+  if (if (is_tied) !is.null(model[["fitted"]]) else identical(saved, written)) return(NULL)
   list(
     learnt = if (!is_tied) as_utf8(deparse1(saved, control = "digits17")),
     rows = if (has_inputs) digest_of(model$inputs[columns])

@@ -71,10 +71,18 @@ joint_label <- function(...) {
   interaction(lapply(list(...), as_text), drop = TRUE, sep = " / ")
 }
 
+# A `mark` whose differences of moments keep the units that they have in the first `data` that it meets.
+with_saved_units <- function(mark, data) {
+  if (is.null(attr(mark, "saved")) && !identical(saved <- with_units(mark[[2]], data, mark), mark[[2]])) attr(mark, "saved") <- saved
+  mark
+}
+
+saved_mark <- function(mark) if (is.null(attr(mark, "saved"))) mark[[2]] else attr(mark, "saved")
+
 # New sites say whether the data's times are `dated`, and in which `zone`.
 read_marks <- function(marks, data, dated = NULL, zone = NULL) {
   read <- function(mark, role) {
-    column <- eval(mark[[2]], data, environment(mark))
+    column <- eval(saved_mark(mark), data, environment(mark))
     if (is.function(column) || length(column) != nrow(data)) invalid("`", role, "` needs a value for each row, from ", deparse1(mark))
     if (role %in% c("replicate", "effects", "nugget_by")) {
       oldClass(column) <- setdiff(oldClass(column), "AsIs")

@@ -60,7 +60,7 @@ as_record <- function(json) {
   for (name in intersect(names(json), c("centre", "scale_centre"))) json[[name]] <- I(as.double(json[[name]]))
   if (length(json[["expressions"]])) json$expressions <- lapply(json$expressions, I)
   # The model has these itself, and an earlier node does not give them back.
-  json[setdiff(names(json), c("scale_bases", "slope_bases", "scale_deviations", "longitudes"))]
+  json[setdiff(names(json), c("scale_bases", "slope_bases", "mark_bases", "scale_deviations", "longitudes"))]
 }
 
 # The records of the fits that have found an estimate, by its name and value.
@@ -98,7 +98,9 @@ is_own_call <- function(frame) identical(topenv(frame), topenv())
 # Returns the cluster's warnings, which it also gives.
 transfer <- function(cluster, record, names, to) {
   sorted <- function(fields) fields[order(names(fields))]
-  if (isTRUE(all.equal(sorted(record), sorted(replace(to, "converged", TRUE)), tolerance = 0))) return(character())
+  own <- replace(to, "converged", TRUE)
+  is_same <- setequal(names(record), names(own)) && isTRUE(all.equal(sorted(record), sorted(own), tolerance = 0))
+  if (is_same) return(character())
   answer <- request(cluster, "POST", "/v1/transfers", list(from = record, to = to, parameters = I(names)))
   for (message in answer$warnings) warning(warningCondition(message, class = "cholla_warning"))
   as.character(answer$warnings)

@@ -44,6 +44,11 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   located$data <- with_spelt_integers(read, given, c(formula, own_scale$terms, marks))
   for (it in c(formula, own_scale$terms, marks)) refuse_misread_columns(it, located$data)
   sites <- screened(located$sites, located$geographic, located$data[intersect(all.vars(formula[[2]]), names(located$data))])
+  later <- if (length(fitted)) as_later_rows(fitted, formula, located$data, given)
+  if (length(later)) {
+    formula <- later$formula
+    located$data <- later$data
+  }
   stacked <- if (has_pollutants(formula)) stack_pollutants(formula, located$data, marks)
   if (length(stacked)) {
     formula <- stacked$formula
@@ -51,7 +56,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
     located$data <- stacked$data
     sites <- `rownames<-`(sites[stacked$rows, , drop = FALSE], rownames(stacked$data))
   }
-  if (length(fitted)) refuse_shifting_kinds(fitted, marks[["nugget_by"]], located$data)
+  marks <- lapply(marks, with_saved_units, located$data)
   marked <- read_marks(marks, located$data)
   replicates <- unique(stats::na.omit(as_labels(marked[["replicate"]])))
   dated <- has_dates(marked)
@@ -61,12 +66,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   shown <- at_new_sites(marked[names(marked) != "effects"])
   marked <- mark_matrix(marked, replicates, groups)
   for (name in intersect(all.vars(spread$terms), all.vars(formula[[2]]))) invalid("`", name, "` is what the model explains, so it cannot be in `scale`; use local(KM)")
-  later <- if (length(fitted) && is.null(stacked)) with_slopes_as_fitted(fitted, formula, located$data, given)
-  if (length(later)) {
-    formula <- later$formula
-    located$data <- later$data
-  }
-  scale_on <- spread_frames(spread, if (is.null(fitted)) located$data else given, fitted, used)
+  scale_on <- if (is.null(fitted)) own_scale_frames(spread, located$data, used) else fitted_scale_frames(fitted, given, are_later = TRUE)
   frame <- refusing(frame_of_data(formula, located$data, sites = sites, marks = marked, spread = rows_with_scale(scale_on)), type_notes(used))
   count_gaps(length(attr(frame, "na.action")), nrow(sites), "dropped")
   if (!nrow(frame)) invalid("no row is complete", type_notes(used))
@@ -108,6 +108,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model$constants <- constants_of(evaluated_again, columns)
   computed <- Filter(function(it) any(vapply(variables_of(it), is.call, NA)), c(evaluated_again[[1]], own_scale$terms))
   of_kinds <- if (is.call(marks[["nugget_by"]][[2]])) intersect(all.vars(marks$nugget_by), names(columns))
+  model$learnt_of_kinds <- learn_columns(columns[of_kinds], uses_of_marks(marks))
   inputs <- columns[union(intersect(unlist(lapply(computed, all.vars)), names(model$learnt)), of_kinds)]
   if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
   values <- list(value = as.double(response) - as.double(offset_of(frame)))

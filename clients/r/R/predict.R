@@ -177,7 +177,7 @@ as_new_sites <- function(model, source, widths = NULL) {
   }
   marked <- mark_matrix(marks, model$replicates, model[["groups"]], union(model[["pair"]]$labels, model$xlevels[["pollutant"]]))
   spread <- model[["spread"]]
-  scale_on <- spread_frames(spread, given, model_of_scale(model), widths = widths)
+  scale_on <- fitted_scale_frames(model_of_scale(model), given, widths)
   of_scale <- if (!is.null(scale_on)) spread_matrix(spread, scale_on(seq_len(nrow(given))))
   columns <- with_spread_columns(cluster_columns(model, sites, marked, design), spread, of_scale)
   list(sites = sites, marks = marks[names(marks) != "effects"], columns = columns, offset = offset_of(frame))

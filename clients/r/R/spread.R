@@ -32,21 +32,30 @@ names_of_scale <- function(model) {
   intersect(all.vars(model[["spread"]]$terms), names(model_of_scale(model)[["learnt"]]))
 }
 
-# A function that gives the frame of a scale's terms on some rows of the `data`, or on all. Nothing without such terms.
-# If these are other rows than the scale's own, then they have not been read yet, and `fitted` is its model.
-spread_frames <- function(spread, data, fitted = NULL, used = NULL, widths = NULL) {
-  if (!length(spread) || !length(labels(spread$terms))) return(NULL)
-  if (is.null(fitted)) {
-    return(function(rows = NULL) {
-      refusing(frame_of_data(spread$terms, data, subset = rows, na.action = stats::na.pass), type_notes(used))
-    })
-  }
-  uses <- uses_at_new_sites(fitted)
-  data <- read_as_fitted(fitted, data, uses[names(uses) %in% all.vars(spread$terms)], widths)
-  # A row that is dropped anyway may have a level that the fit lacks.
+has_columns_to_send <- function(spread) length(spread) && length(labels(spread$terms))
+
+# A function that gives the frame of a scale's terms on some rows of its own `data`, or on all. Nothing without terms.
+own_scale_frames <- function(spread, data, used) {
+  if (!has_columns_to_send(spread)) return(NULL)
   function(rows = NULL) {
-    if (is.null(rows)) return(frame_as_fitted(fitted, spread$terms, NULL, data))
-    frame_as_fitted(fitted, spread$terms, spread[["xlevels"]], data, rows)
+    refusing(frame_of_data(spread$terms, data, subset = rows, na.action = stats::na.pass), type_notes(used))
+  }
+}
+
+# The same for the scale of a `fitted` model, on new sites or on later rows. Their `data` has not been read yet.
+fitted_scale_frames <- function(fitted, data, widths = NULL, are_later = FALSE) {
+  spread <- fitted[["spread"]]
+  if (!has_columns_to_send(spread)) return(NULL)
+  uses <- uses_at_new_sites(fitted)
+  uses <- uses[names(uses) %in% all.vars(spread$terms)]
+  # A later row that is dropped anyway may have a level that the fit lacks. In any other, the frame refuses that.
+  data <- tryCatch(read_as_fitted(fitted, data, uses, widths), cholla_invalid_input = function(refusal) {
+    if (!are_later) stop(refusal)
+    read_as_fitted(fitted, data, replace(uses, uses %in% c("term", "factor"), "group"))
+  })
+  function(rows = NULL) {
+    if (is.null(rows)) return(frame_as_fitted(fitted, spread$terms, NULL, data, are_later = are_later))
+    frame_as_fitted(fitted, spread$terms, spread[["xlevels"]], data, rows, are_later)
   }
 }
 

@@ -35,11 +35,11 @@ learnt_of <- function(model) if (is.null(model[["learnt"]])) learnt_by_earlier_v
 
 # The frame of a `model`'s `terms` on the `rows` of such `data`. Its factors get the `levels` that they had.
 # Expressions are worked out together with the model's own inputs, so that one such as `factor(code, labels = names)`
-# meets the same levels again.
-frame_as_fitted <- function(model, terms, levels, data, rows = seq_len(nrow(data))) {
+# meets the same levels again. The `data` are new sites, unless they `are_later` rows.
+frame_as_fitted <- function(model, terms, levels, data, rows = seq_len(nrow(data)), are_later = FALSE) {
   terms <- with_constants(terms, model[["constants"]])
   # An earlier version may have judged the terms otherwise, and a function may have been masked since.
-  for (variable in tied_variables(terms, data)) refuse_tied(variable)
+  if (are_later) refuse_shifting(terms, model[["inputs"]], data) else lapply(tied_variables(terms, data), refuse_tied)
   needed <- setdiff(all.vars(terms), names(model[["constants"]]))
   inputs <- model[["inputs"]]
   inputs <- if (length(needed) && all(needed %in% names(inputs))) inputs[needed]
@@ -90,14 +90,17 @@ variables_of_slopes <- function(model) {
 
 # A fit's later rows, which have been read as `data`, and were `given` so. Their mean is learnt afresh, but for what the
 # `fitted` model's slopes are made of. Returns them with the mean's `formula`, and with any `meridian` that they keep.
-with_slopes_as_fitted <- function(fitted, formula, data, given) {
+as_later_rows <- function(fitted, formula, data, given) {
   kept <- variables_of_slopes(fitted)
-  uses <- unlist(lapply(variables_of(fitted$terms)[kept], uses_in, "term"))
-  # Each term of a factor is about its own level, so later rows may have others.
-  has_numbers <- vapply(names(uses), function(name) is.numeric(fitted$learnt[[name]]), NA)
-  uses <- uses[names(uses) %in% names(given) & (uses == "operand" | uses == "term" & has_numbers)]
+  marks <- fitted[["marks"]][intersect(names(fitted[["marks"]]), c("time", "nugget_by"))]
+  fitted$learnt <- c(learnt_of(fitted), fitted[["learnt_of_kinds"]])
+  uses <- c(
+    unlist(lapply(variables_of(fitted$terms)[kept], uses_of_numbers, "term", fitted$learnt)),
+    unlist(lapply(unname(marks), function(mark) uses_of_numbers(mark[[2]], "group", fitted$learnt)))
+  )
+  uses <- uses[names(uses) %in% names(given)]
   meridian <- NULL
-  for (name in intersect(longitude_of(fitted), all.vars(formula[[3]]))) {
+  for (name in intersect(longitude_of(fitted), c(all.vars(formula[[3]]), names(uses)))) {
     given[[name]] <- data[[name]]
     width <- function(lons) diff(range(lons, na.rm = TRUE))
     turned <- nearest_longitudes(data[[name]], meridian_of(fitted))
@@ -108,13 +111,29 @@ with_slopes_as_fitted <- function(fitted, formula, data, given) {
     }
   }
   if (length(uses)) data[unique(names(uses))] <- read_as_fitted(fitted, given, uses)[unique(names(uses))]
-  if (length(kept)) formula <- with_variables_of(fitted, kept, stats::terms(formula, data = data))
+  if (!is.null(fitted[["learnt_of_kinds"]]) && !is.null(marks[["nugget_by"]])) {
+    refuse_shifting(with_constants(marks$nugget_by, fitted[["constants"]]), fitted[["inputs"]], data)
+  }
+  if (length(kept)) formula <- with_variables_of(fitted, kept, stats::terms(formula, data = data), data)
   list(formula = formula, data = data, meridian = meridian)
 }
 
-# The `terms` of later rows, in which the variables that are `kept` are worked out as in the `fitted` model.
-with_variables_of <- function(fitted, kept, terms) {
+# Those uses of a `variable` that take a column's numbers, which depend on its unit, its clock or the order of its
+# levels. A label means the same among any others, so later rows may have new ones.
+uses_of_numbers <- function(variable, use, learnt) {
+  uses <- uses_in(variable, use)
+  takes_numbers <- function(name, use) {
+    column <- learnt[[name]]
+    if (use != "operand") return(use == "term" && is.numeric(column) || inherits(column, "units"))
+    if (is.factor(column)) takes_codes(variable) else is.numeric(unclass(column))
+  }
+  uses[as.logical(Map(takes_numbers, names(uses), uses))]
+}
+
+# The `terms` of later rows' `data`, in which the variables that are `kept` are worked out as in the `fitted` model.
+with_variables_of <- function(fitted, kept, terms, data) {
   own <- with_constants(fitted$terms, fitted[["constants"]])
+  refuse_shifting(own, fitted[["inputs"]], data, variables_of(own)[kept])
   saved <- lapply(saved_variables(own)[kept], with_units, fitted[["inputs"]], own)
   places <- match(variables_of(own)[kept], variables_of(terms))
   structure(terms, kept = list(places = places, saved = saved))
@@ -131,14 +150,16 @@ frame_of_data <- function(formula, data, ...) {
   evaluate(terms)
 }
 
-# Refuses a mark of a fit's later rows that shows itself to depend on the other rows, as `h > median(h)` does. Its
-# levels would have the names of the fit's, and the nuggets of other kinds of rows.
-refuse_shifting_kinds <- function(fitted, mark, data) {
-  inputs <- fitted[["inputs"]]
-  needed <- intersect(all.vars(mark), names(data))
-  if (!is.call(mark[[2]]) || !length(needed) || !all(needed %in% names(inputs))) return()
-  labels <- function(rows) as.character(value_of(mark[[2]], list(data = rows, env = environment(mark))))
-  joined <- tryCatch(rbind(inputs[needed], data[needed], make.row.names = FALSE), error = function(...) NULL)
-  is_alike <- is.null(joined) || identical(labels(joined), c(labels(inputs), labels(data)))
-  if (!is_alike) lapply(tied_variables(mark, data), refuse_tied)
+# Refuses a variable of a `formula` that is not known to go row by row, unless a fit's `inputs` and its later rows give
+# the same apart as they do together. `h > median(h)` would not, and a user's own function of one row would.
+refuse_shifting <- function(formula, inputs, data, among = variables_in(formula, data)) {
+  for (variable in among[vapply(among, deparse1, "") %in% tied_variables(formula, data)]) {
+    needed <- intersect(all.vars(variable), names(data))
+    on <- function(rows) as.matrix(value_of(variable, list(data = rows, env = environment(formula))))
+    is_alike <- function() {
+      joined <- rbind(inputs[needed], data[needed], make.row.names = FALSE)
+      are_equal(on(joined), rbind(on(inputs), on(data)))
+    }
+    if (!tryCatch(is_alike(), error = function(...) FALSE)) refuse_tied(deparse1(variable))
+  }
 }

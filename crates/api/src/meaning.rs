@@ -70,6 +70,9 @@ pub struct Meaning {
     /// Those labels, in the order of `nugget`, `nugget2` and so on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<String>,
+    /// What `time` and `nugget_by` have taken from the rows, under those names.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub mark_bases: BTreeMap<String, Basis>,
     /// The terms whose coefficients vary over the map, in the order of `slope_variance`, `slope_variance2` and so on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub slopes: Vec<String>,
@@ -281,6 +284,7 @@ impl Meaning {
             return Some(format!("the fit's times were {}, and this data's are {}", kind(own), kind(other)));
         }
         self.other_formulas("times were", self.time.as_slice(), to, to.time.as_slice())
+            .or_else(|| self.other_mark("time", to))
     }
 
     /// A pollutant has the other's place. Parameters go by place.
@@ -349,6 +353,13 @@ impl Meaning {
         let (own, other) = (self.levels.get(place)?, to.levels.get(place)?);
         (!is_same_label(own, other))
             .then(|| format!("the fit's nugget was estimated for {own:?}, and not for {other:?}"))
+            .or_else(|| self.other_mark("nugget_by", to))
+    }
+
+    /// The times, or the labels of the nuggets, are worked out from other numbers.
+    fn other_mark(&self, role: &str, to: &Self) -> Option<String> {
+        let own = Bases::from([(role.into(), self.mark_bases.get(role)?.clone())]);
+        self.other_terms(&own, to, &to.mark_bases)
     }
 
     /// The parameter is the variance of another term's coefficient, or of one on other knots.
@@ -486,10 +497,10 @@ mod tests {
         let fit = json!({
             "scale": ["(lon)", "kind=b"], "scale_centre": [260.0, 1e-17], "scale_deviations": [10, 0.5],
             "scale_bases": {"lon": {"reads_longitude": true}, "kind": {"levels": ["a", "b"]}}, "longitudes": [240, 280],
-            "slopes": ["scale(h)", "g"],
+            "slopes": ["scale(h)", "g"], "covariance": "spacetime", "mark_bases": {"time": {"settings": {"the unit": "d"}}},
             "slope_bases": [{"scale(h)": {"learnt": "1", "rows": "x"}}, {"g": {"settings": {"the unit": "m"}}}],
         });
-        let names = ["range", "variance", "slope_variance", "slope_variance2"];
+        let names = ["time_range", "variance", "slope_variance", "slope_variance2"];
         for (field, value, expected) in [
             ("/scale/0", json!("lon"), &[][..]),
             ("/scale_centre/1", json!(-2e-17), &[]),
@@ -502,6 +513,7 @@ mod tests {
             ("/slope_bases/0/scale(h)/rows", json!("y"), &[]),
             ("/slope_bases/0/scale(h)", json!({"learnt": "2", "rows": "y"}), &["slope_variance"]),
             ("/slope_bases/0/scale(h)", json!({"rows": "y"}), &["slope_variance"]),
+            ("/mark_bases/time/settings/the unit", json!("h"), &["time_range"]),
             ("/slope_bases/1/g/settings/the unit", json!("km"), &["slope_variance2"]),
         ] {
             let mut other = fit.clone();

@@ -53,22 +53,70 @@ test_that("later rows keep the unit of a time and the order of a factor's codes"
   expect_error(other(fit$parameters), "the order of the levels of `kind` was a, b, c")
 })
 
+test_that("the marks of later rows keep the fit's longitudes and units", {
+  globe <- transform(rows, lon = 250 + x, lat = 40 + y, x = NULL, y = NULL)
+  fit <- cholla(value ~ 1, globe, nugget_by = ~ lon > 250.5, fixed = c(range = 20, nugget2 = 5), cluster = cluster)
+  expect_equal(predict(fit, globe, data = transform(globe, lon = lon - 360)), predict(fit, globe))
+  dated <- transform(rows, at = format(as.Date("2024-02-14") + 1:4, "%F 00:00"))
+  hourly <- `[<-`(dated, 1, "at", "2024-02-14 06:00")
+  fit <- cholla(
+    value ~ 1, in_file(hourly), covariance = "spacetime", time = ~ I(as.numeric(at) / 3600), effects = "none",
+    fixed = c(held, time_range = 30), cluster = cluster
+  )
+  means <- function(data) predict(fit, in_file(hourly), data = in_file(data))$mean
+  expect_equal(means(dated[-1, ]), suppressMessages(means(`[<-`(hourly, 1, "value", NA))))
+  skip_if_not_installed("units")
+  metres <- transform(rows, h = units::set_units(h, "m"))
+  fit <- fitted_with(value ~ 1, metres, nugget_by = ~ as.numeric(h) > 300)
+  expect_equal(predict(fit, rows, data = transform(metres, h = units::set_units(h, "km"))), predict(fit, rows))
+})
+
+test_that("a time keeps the fit's unit at new sites and on later rows, or its range is refused", {
+  in_time <- function(model, data, time, ...) {
+    model(value ~ 1, data, covariance = "spacetime", time = time, effects = "none", ...)
+  }
+  fit <- in_time(fitted_with, rows, ~ as.numeric(at - as.Date("2024-02-14")))
+  midnight <- `[<-`(rows, 3, "at", rows$at[1] - 3600)
+  expect_equal(predict(fit, midnight)$mean[-3], predict(fit)$mean[-3])
+  skip_if_not_installed("units")
+  days <- transform(rows, t = units::set_units(rep(1:4, 30), "days"))
+  hours <- transform(days, t = units::set_units(t, "hours"))
+  fit <- in_time(fitted_with, days, ~t)
+  expect_equal(predict(fit, days, data = hours)$mean, predict(fit)$mean)
+  expect_error(in_time(likelihood_of, hours, ~t)(fit$parameters), "the unit of `t` was d")
+})
+
+test_that("a slope of a level allows later rows a new one", {
+  graded <- transform(rows, kind = factor(kind))
+  fit <- fitted_with(value ~ I(0 + (kind == "b")), graded, slopes = ~ I(0 + (kind == "b")), knots = 0.5)
+  expect_equal(predict(fit, data = transform(rows, kind = factor(sub("c", "d", kind))))$mean, predict(fit)$mean)
+})
+
 test_that("later rows' gaps in the scale are dropped, and their codes for gaps are doubted", {
   fit <- fitted_with(value ~ g, scale = ~ h + kind)
   gappy <- transform(rows, h = replace(h, 1:3, NA), kind = replace(kind, 4, NA))
   expect_equal(suppressMessages(predict(fit, rows, data = gappy)), predict(fit, rows, data = rows[-(1:4), ]))
   expect_error(predict(fit, rows, data = transform(rows, h = replace(h, 1:3, -9999))), "-9999")
+  newer <- transform(rows, kind = replace(kind, 1:4, "d"))
+  expect_error(predict(fit, rows, data = newer), "new level")
+  newer$value[1:4] <- NA
+  expect_equal(suppressMessages(predict(fit, rows, data = newer)), predict(fit, rows, data = rows[-(1:4), ]))
 })
 
 test_that("a term that depends on the other rows keeps its parameter to its own", {
   fit <- fitted_with(value ~ I(g - mean(g)), slopes = ~ I(g - mean(g)), knots = 0.5)
-  expect_error(predict(fit, data = later), "made from the fit's own rows")
+  expect_error(predict(fit, data = later), "depends on the other rows")
+  other <- likelihood_of(value ~ I(g - mean(g)), later, slopes = ~ I(g - mean(g)), knots = 0.5)
+  expect_error(other(fit$parameters), "made from the fit's own rows")
   expect_equal(rev(predict(fit, data = rows[120:1, ])$mean), predict(fit)$mean, tolerance = 1e-6)
-  expect_error(predict(fitted_with(value ~ 1, scale = ~ I(h / max(h))), data = later), "depends on the other rows")
+  expect_error(predict(fitted_with(value ~ 1, scale = ~ I(h / mean(h))), data = later), "depends on the other rows")
   fit <- fitted_with(value ~ 1, nugget_by = ~ h > median(h))
   expect_error(predict(fit, data = later), "depends on the other rows")
   is_high <- function(h) h > 300
-  expect_equal(nrow(predict(fitted_with(value ~ 1, nugget_by = ~ is_high(h)), data = later)), nrow(later))
+  fit <- fitted_with(
+    value ~ is_high(h), nugget_by = ~ is_high(h), scale = ~ is_high(h), slopes = "is_high(h)TRUE", knots = 0.5
+  )
+  expect_equal(predict(fit, data = later)$scale, predict(fit)$scale[rows$x > 0.3])
 })
 
 test_that("a likelihood refuses a fit's scale under another unit, constant, zone or first level", {
