@@ -58,7 +58,7 @@ impl From<record::Error> for api::Error {
 
 impl From<&record::Failure> for api::Error {
     fn from(failure: &record::Failure) -> Self {
-        Self::new(Code::named(failure.code()), failure)
+        Self::stored(failure.code(), failure)
     }
 }
 

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+const OUTSIDE_DOMAIN: &str = "outside_domain";
+
 /// Why a request or an evaluation was turned down.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
@@ -13,6 +15,9 @@ pub struct Error {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retryable: bool,
+    /// With `invalid_input`: whether a parameter is outside the values that this data allows, so that a search should back away.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub outside_domain: bool,
     /// Whether no leader settled a call that this node made. It is neither sent nor saved.
     #[serde(skip)]
     pub is_outage: bool,
@@ -22,7 +27,20 @@ impl Error {
     /// An error that is retryable if its code is.
     pub fn new(code: Code, message: impl ToString) -> Self {
         let retryable = matches!(code, Code::NodesLost | Code::Unavailable);
-        Self { code, message: message.to_string(), retryable, is_outage: false }
+        Self { code, message: message.to_string(), retryable, outside_domain: false, is_outage: false }
+    }
+
+    /// The error of an evaluation that was refused with this [stored code](Self::stored_code).
+    pub fn stored(code: &str, message: impl ToString) -> Self {
+        match code {
+            OUTSIDE_DOMAIN => Self { outside_domain: true, ..invalid(message) },
+            _ => Self::new(Code::named(code), message),
+        }
+    }
+
+    /// What the ledger keeps of it, beside the message.
+    pub fn stored_code(&self) -> String {
+        if self.outside_domain { OUTSIDE_DOMAIN.into() } else { self.code.to_string() }
     }
 }
 

@@ -6,9 +6,8 @@ use geometry::Census;
 use ledger::{Caller, EvaluationState, Ledger, Role, Run, Submission};
 use likelihood::{Attempt, Experience, Machine};
 
-use super::build::BUILD_MARK;
-use super::records::{self, Asked, Earlier, Saved};
-use super::{neighbours, pricing, requests};
+use super::records::{self, Earlier, Saved};
+use super::{neighbours, pricing};
 
 /// A fit's queue is cut into stretches of this length, and an evaluation awaits only one of its own stretch.
 const STRETCH: u64 = 64;
@@ -25,20 +24,17 @@ pub async fn in_its_batch(
     let own = (count > 0).then(|| records::attempt(&submission.attempt)).flatten();
     let Some(own) = own.filter(|it| it.would_be_an_anchor(fit.n)) else { return Ok(submission) };
     let first_attempt = |evaluation: &ledger::Evaluation| {
-        let asked = records::decode::<Asked>(&evaluation.request).ok();
-        let asked = asked.filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
-        let (first, _) = requests::first_attempt(&asked.request, None, census, None).ok()?;
+        let first = pricing::plain_attempt(&evaluation.request, census)?;
         Some((evaluation.seq, records::taught(first, earlier)))
     };
     let (wanted, mut ahead) = (fit.submitted - count..fit.submitted, Vec::new());
     neighbours::for_each(ledger, (caller, fit.id), wanted, |it| ahead.extend(first_attempt(it))).await?;
     let Some(seq) = own.worth_awaiting(fit.n, ahead) else { return Ok(submission) };
-    // An earlier release could not read such a demand.
-    if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
+    // An attempt that awaits another is never refused, so what admission would refuse must not become one.
+    if !submission.demand.is_raised && ledger.refusal(fit.id, submission.demand).await?.is_some() {
         return Ok(submission);
     }
     let (attempt, demand) = pricing::price(own.awaiting(seq), fit.n, machine);
-    let demand = ledger::Demand { is_raised: submission.demand.is_raised, ..demand };
     Ok(Submission { attempt, demand, ..submission })
 }
 

@@ -304,7 +304,7 @@ impl Driver<'_> {
         )?;
         let Drive { caller, fit, dataset, .. } = self.drive;
         let (ledger, machine) = (&self.node.ledger, self.node.machine);
-        let to = pricing::Destination { fit: *fit, rows: dataset.n, is_search: true };
+        let to = pricing::Destination { fit: *fit, census: requests::census(dataset), is_search: true };
         let price =
             || pricing::for_its_fit((ledger, machine), to, ledger.most_seconds(caller), submission.clone());
         let mut submission = persist(price).await?;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use executor::{Duty, Event};
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use ledger::{Assignments, Caller, Digest, FitId, Role, Run, RunId};
-use likelihood::{Answer, Verdict};
+use ledger::{Assignments, Caller, Demand, Digest, FitId, Role, Run, RunId};
+use likelihood::{Answer, Attempt, Smoothing, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -22,10 +22,11 @@ use transport::spawn_vital;
 use super::blocking::StopWhenDropped;
 use super::datasets::{OVERRUN, overrun};
 use super::evaluating::Evaluating;
-use super::neighbours::Afresh;
+use super::neighbours::Neighbours;
 use super::prepared::{Prepared, Stopwatch};
 use super::preparing;
-use super::{Node, blocking, driver, maps, neighbours, pricing, records, watchdog};
+use super::sequel::{Ending, Sequel, sequel};
+use super::{Node, blocking, driver, maps, neighbours, pricing, records, requests, watchdog};
 
 const FETCH_PAUSE: Duration = Duration::from_millis(300);
 const STUCK_PAUSE: Duration = Duration::from_secs(2);
@@ -61,7 +62,7 @@ pub async fn follow(node: Arc<Node>, mut events: mpsc::Receiver<Event<Evaluating
                     break;
                 }
                 event = events.recv() => match event {
-                    Some(Event::Ended { run, output }) => drop(reports.spawn(or_refuse(&node, run, report(node.clone(), run, *output)))),
+                    Some(Event::Ended { run, output }) => drop(reports.spawn(or_refuse(&node, run, report(node.clone(), run, Ending::Verdict(*output))))),
                     Some(Event::Unreachable { run, peer }) => node.ledger.complain(run, peer),
                     Some(Event::Undeliverable { run, why }) => drop(reports.spawn(or_refuse(&node, run, unstick(node.clone(), run, why)))),
                     None => return,
@@ -144,9 +145,9 @@ fn or_refuse<F: Future<Output = ()>>(
     })
 }
 
-/// Replaces an attempt, such as one that another build stored, by this build's first attempt at the same request.
-async fn start_afresh(node: &Node, run: &Run, afresh: Afresh) {
-    let (reader, afresh) = (&Caller { owner: run.analyst.clone(), role: Role::Operator }, &afresh);
+/// Replaces an attempt that another build stored by this build's first attempt at the same request.
+async fn start_afresh(node: &Node, run: &Run) {
+    let reader = &Caller { owner: run.analyst.clone(), role: Role::Operator };
     let price = move |run: Run| async move {
         let sites =
             OptionFuture::from(run.sites.map(|id| node.ledger.dataset(reader, id))).await.transpose()?;
@@ -155,14 +156,14 @@ async fn start_afresh(node: &Node, run: &Run, afresh: Afresh) {
             Err(error) => return Ok(records::refusal(&error)),
         };
         let is_search = node.ledger.fit(reader, run.fit, Duration::ZERO).await?.spec.is_some();
-        let to = pricing::Destination { fit: run.fit, rows: run.dataset.n, is_search };
+        let to = pricing::Destination { fit: run.fit, census: requests::census(&run.dataset), is_search };
         let most_seconds = std::future::ready(Ok(run.most_seconds));
         let ledger::Submission { attempt, demand, .. } =
             pricing::for_its_fit((&node.ledger, node.machine), to, most_seconds, submission).await?;
         let attempt = records::attempt(&attempt).expect("this build has just stored it");
-        let attempt = records::enclose(afresh.clone().attempt(attempt));
-        let members = node.ledger.status(reader).await?.members;
-        let memories = Vec::from_iter(members.iter().map(|member| member.profile.memory));
+        let smoothing = if is_search { Smoothing::Never } else { Smoothing::Perhaps };
+        let attempt = records::enclose(attempt.with_smoothing(smoothing));
+        let [memories, _] = node.ledger.memories(run.fit).await?;
         Ok(ledger::Verdict::Again { attempt, demand: with_the_benefit_of_the_doubt(demand, &memories) })
     };
     if let Some(verdict) = persevere(node, run.run, price).await {
@@ -194,16 +195,21 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
     let start = async {
         let Some(attempt) = records::attempt(&run.attempt) else {
-            Box::pin(start_afresh(&node, &run, Afresh::AsAsked)).await;
+            Box::pin(start_afresh(&node, &run)).await;
             return None;
         };
+        if let Some(ending) = Box::pin(reason_not_to_start(&node, &run, &attempt)).await? {
+            report(node.clone(), run.run, ending).await;
+            return None;
+        }
         let (node, attempt, stopwatch, guard) = (&node, &attempt, &stopwatch, &guard);
         let prepare = move |run: Run| async move {
             preparing::prepare(node, &run, attempt.clone(), (stopwatch.clone(), guard.flag())).await
         };
-        match persevere(node, run.run, prepare).await? {
-            Ok(ready) => drop(prepared.send((run.run, Arc::new(Mutex::new(Some(ready))))).await),
-            Err(verdict) => report(node.clone(), run.run, *verdict).await,
+        match keep_trying(node, run.run, prepare).await? {
+            Ok(Ok(ready)) => drop(prepared.send((run.run, Arc::new(Mutex::new(Some(ready))))).await),
+            Ok(Err(verdict)) => report(node.clone(), run.run, Ending::Verdict(*verdict)).await,
+            Err(error) => report(node.clone(), run.run, Ending::Error(error)).await,
         }
         Some(())
     };
@@ -215,7 +221,7 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
             (now.handovers.len(), node.spent_by_others(&now).await)
         };
         overruns(&stopwatch, (limit, run.width), look).await;
-        refuse(&node, run.run, &overrun("this evaluation", most));
+        report(node.clone(), run.run, Ending::Error(overrun("this evaluation", most))).await;
     };
     let stop_if_stuck = async {
         while let Some(run) = assigned(&node, run.run) {
@@ -234,6 +240,31 @@ async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handov
     };
     tokio::join!(work, give_up_if_hung(&node, run.run, &is_preparing));
     std::future::pending().await
+}
+
+/// Why a run should end before it is prepared, if it should. Nothing if it has been withdrawn or refused.
+async fn reason_not_to_start(node: &Node, run: &Run, attempt: &Attempt) -> Option<Option<Ending>> {
+    if attempt.has_extras() && (run.memory == 0 || attempt.is_on_hold()) {
+        return Some(Some(Ending::Unheld));
+    }
+    // This only spares work, since the neighbours are chosen again at the end. So one member is enough.
+    if run.gang[0] != node.endpoint.me() || !attempt.is_untried() {
+        return Some(None);
+    }
+    let needs = neighbours_of(node, run, attempt).await?.map(|it| it.needs());
+    Some(needs.filter(|it| !it.are_met_by(attempt)).map(Ending::Unready))
+}
+
+/// Those of a run's point, now that its place in the fit is known. Nothing if the run has been withdrawn or refused.
+async fn neighbours_of(node: &Node, run: &Run, attempt: &Attempt) -> Option<Option<Neighbours>> {
+    if !attempt.may_have_neighbours(run.seq) {
+        return Some(None);
+    }
+    let owner = &Caller { owner: run.analyst.clone(), role: Role::Analyst };
+    let choose = move |run: Run| async move {
+        Ok(neighbours::of(node.recent_points.of(&node.ledger, owner, run.fit), &run.request, run.seq).await?)
+    };
+    Box::pin(persevere(node, run.run, choose)).await
 }
 
 /// If a run's preparing or saving [hangs](watchdog) here, the node is sick. A run that cannot go on without it starts again.
@@ -280,7 +311,7 @@ async fn overruns<F: Future<Output = (usize, f64)>>(
 async fn unstick(node: Arc<Node>, run: RunId, why: String) {
     if let Some(attempt) = assigned(&node, run).and_then(|run| records::attempt(&run.attempt)) {
         tracing::error!(run, why, "a run is stuck");
-        report(node, run, attempt.stuck(why)).await;
+        report(node, run, Ending::Verdict(attempt.stuck(why))).await;
     }
 }
 
@@ -288,11 +319,19 @@ fn assigned(node: &Node, run: RunId) -> Option<Run> {
     node.ledger.assignments().borrow().runs.iter().find(|mine| mine.run == run).cloned()
 }
 
-/// Tries something that a run needs until it succeeds, or the run is withdrawn. If it fails for good or for too long, the
-/// run is refused. Each try gets the run as it then is, since its dataset's sources change as nodes come and go.
+/// As [`keep_trying`], but a failure gets the run refused.
+async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn(Run) -> F) -> Option<T>
+where
+    F: Future<Output = Result<T, api::Error>>,
+{
+    keep_trying(node, run, step).await?.inspect_err(|error| refuse(node, run, error)).ok()
+}
+
+/// Tries something that a run needs until it succeeds, fails for good or for too long, or the run is withdrawn.
+/// Each try gets the run as it then is, since its dataset's sources change as nodes come and go.
 ///
 /// An outage of the quorum is waited out, and the patience then starts anew: until then no refusal could be recorded either.
-async fn persevere<T, F>(node: &Node, run: RunId, step: impl Fn(Run) -> F) -> Option<T>
+async fn keep_trying<T, F>(node: &Node, run: RunId, step: impl Fn(Run) -> F) -> Option<Result<T, api::Error>>
 where
     F: Future<Output = Result<T, api::Error>>,
 {
@@ -304,7 +343,7 @@ where
         loop {
             let is_late = node.is_late(began);
             let error = match node.datasets.ailments().duty(is_late, step(assigned(node, run)?)).await {
-                Ok(done) => return Some(done),
+                Ok(done) => return Some(Ok(done)),
                 Err(error) => error,
             };
             // A question can outlast an outage and so miss it. But then the try has named it, or the heartbeats show it.
@@ -317,8 +356,7 @@ where
             // One try can outlast the patience. If it has made the node sick, the leader needs the next to act on that.
             let is_overdue = first_failure.get_or_insert_with(Instant::now).elapsed() > node.dataset_patience;
             if !error.retryable || is_overdue && was_late {
-                refuse(node, run, &error);
-                return None;
+                return Some(Err(error));
             }
             was_late = is_late;
             sleep(FETCH_PAUSE).await;
@@ -350,22 +388,56 @@ fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
     spawn_vital(async move { ledger.report(run, verdict).await });
 }
 
-async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
-    let Some(assigned) = assigned(&node, run) else { return };
-    let is_over = matches!(verdict, Verdict::Answer(_) | Verdict::Refused(_));
-    let admitted = if is_over { None } else { records::attempt(&assigned.attempt) };
-    if let Some(admitted) = admitted.as_ref().filter(|it| verdict.is_unsettled(it)) {
-        let ledger = &node.ledger;
-        let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
-        let Some(memories) = persevere(&node, run, memories).await else { return };
-        verdict = verdict.settle(admitted, &pricing::Capacity::after(&assigned, node.machine, &memories));
+/// Saves a run's answer, or else hands in its [sequel].
+async fn report(node: Arc<Node>, run: RunId, ending: Ending) {
+    let Some(run) = assigned(&node, run) else { return };
+    let Some(admitted) = records::attempt(&run.attempt) else { return Box::pin(start_afresh(&node, &run)).await };
+    let ending = match ending {
+        Ending::Verdict(Verdict::Answer(answer)) if !admitted.is_elsewhere() => {
+            let Some(neighbours) = neighbours_of(&node, &run, &admitted).await else { return };
+            match neighbours.as_ref().map(Neighbours::needs).filter(|it| !it.are_met_by(&admitted)) {
+                Some(needs) => Ending::Unready(needs),
+                None => return Box::pin(save(&node, &run, answer, neighbours)).await,
+            }
+        }
+        ending => ending,
+    };
+    Box::pin(go_on(&node, &run, &admitted, ending)).await;
+}
+
+/// Hands in the next attempt of a run that has no answer to save, or its refusal.
+async fn go_on(node: &Node, run: &Run, admitted: &Attempt, mut ending: Ending) {
+    let (ledger, machine, rows) = (&node.ledger, node.machine, run.dataset.n);
+    if let Ending::Verdict(Verdict::Again(next)) = &ending
+        && admitted.only_counts()
+        && let Some(error) = pricing::refusal_for_the_spare((ledger, machine), run, next).await
+    {
+        ending = Ending::Error(error);
     }
-    let look = |run| neighbours::after_failed_gradient((&node.ledger, node.machine), run, &verdict);
-    let Some(afresh) = Box::pin(persevere(&node, run, look)).await else { return };
-    if let Some(afresh) = afresh {
-        return Box::pin(start_afresh(&node, &assigned, afresh)).await;
-    }
-    if let Verdict::Again(next) = &verdict
+    let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
+    let Some(memories) = persevere(node, run.run, memories).await else { return };
+    let cluster = pricing::Capacity::after(run, machine, &memories);
+    let first = pricing::plain_attempt(&run.request, requests::census(&run.dataset));
+    let verdict = match sequel(ending, (admitted, first), (&cluster, rows)) {
+        Sequel::Attempt { next, awaits } => {
+            note_retry(node, run.run, admitted, &next);
+            let (attempt, demand) = pricing::price(next, rows, machine);
+            ledger::Verdict::Again { attempt, demand: Demand { awaits: demand.awaits.max(awaits), ..demand } }
+        }
+        Sequel::Hold { held, plain } => ledger::Verdict::Again {
+            attempt: records::enclose(held),
+            demand: pricing::demand_of(&plain, rows, machine),
+        },
+        Sequel::Refusal(error) => {
+            tracing::info!(run = run.run, %error, "refusing a run");
+            records::refusal(&error)
+        }
+    };
+    record(node, run, verdict, &[]).await;
+}
+
+fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
+    if next.retries().len() > admitted.retries().len()
         && let Some(&likelihood::Retry { method, reason }) = next.retries().last()
     {
         node.retries.get_or_create(&[("reason", reason.code())]).inc();
@@ -374,56 +446,41 @@ async fn report(node: Arc<Node>, run: RunId, mut verdict: Verdict) {
             _ => tracing::info!(run, ?method, %reason, "trying again"),
         }
     }
-    if let Verdict::Again(next) = &verdict
-        && admitted.is_some_and(|it| it.only_counts())
-        && let Some(error) =
-            pricing::refusal_for_the_spare((&node.ledger, node.machine), &assigned, next).await
-    {
-        return refuse(&node, run, &error);
-    }
-    let rates = if let Verdict::Answer(answer) = &verdict { answer.rates.clone() } else { Vec::new() };
-    let verdict = match verdict {
-        Verdict::Answer(answer) => {
-            let Some((answer, apart)) = store_apart(&node, &assigned, answer).await else { return };
-            let Some(record) = blocking(move || records::answer(&answer, apart)).await else {
-                return report_spoilt(node, &assigned).await;
-            };
-            let smooth = |run: Run| neighbours::smoothed(&node.ledger, run, record.clone());
-            match Box::pin(persevere(&node, run, smooth)).await {
-                Some(Some(record)) => ledger::Verdict::Answer(record),
-                Some(None) => return report_spoilt(node, &assigned).await,
-                None => return,
-            }
-        }
-        Verdict::Again(attempt) => pricing::again(attempt, assigned.dataset.n, node.machine),
-        // It is unsettled only if the admitted attempt can no longer be read.
-        Verdict::Short(..) => return Box::pin(start_afresh(&node, &assigned, Afresh::AsAsked)).await,
-        Verdict::Refused(why) => {
-            ledger::Verdict::Refused { code: why.code().into(), message: why.to_string() }
-        }
+}
+
+/// Hands in an answer, in line with its point's `neighbours`.
+async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<Neighbours>) {
+    let rates = answer.rates.clone();
+    let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
+    let make = move || match (records::answer(&answer, apart)?, neighbours) {
+        (answer, Some(neighbours)) => neighbours.smooth(&answer),
+        (answer, None) => Some(answer),
     };
+    match blocking(make).await {
+        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), &rates).await,
+        None => report_spoilt(node, run).await,
+    }
+}
+
+async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64]) {
     // The rates leave first, so that they are in time for the fit's next evaluation.
-    let ((), reported) =
-        tokio::join!(node.ledger.report_rates(&assigned, &rates), node.ledger.report(run, verdict));
+    let ((), reported) = tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));
     match reported {
         // Nobody else will end the run.
         Err(error @ ledger::Error::TooLong { .. }) => {
-            refuse(
-                &node,
-                run,
-                &api::Error::new(api::Code::TooLarge, format!("its outcome cannot be saved: {error}")),
-            );
+            let why = format!("its outcome cannot be saved: {error}");
+            refuse(node, run.run, &api::Error::new(api::Code::TooLarge, why));
         }
-        Err(ledger::Error::BrokenSeal) => report_spoilt(node, &assigned).await,
-        Err(error) => tracing::debug!(run, %error, "a verdict was not recorded"),
+        Err(ledger::Error::BrokenSeal) => report_spoilt(node, run).await,
+        Err(error) => tracing::debug!(run = run.run, %error, "a verdict was not recorded"),
         Ok(()) => {}
     }
 }
 
 /// Asks for another attempt, because the answer has changed in memory.
-async fn report_spoilt(node: Arc<Node>, run: &Run) {
+async fn report_spoilt(node: &Node, run: &Run) {
     if let Some(attempt) = records::attempt(&run.attempt) {
-        Box::pin(report(node, run.run, attempt.spoilt())).await;
+        Box::pin(go_on(node, run, &attempt, Ending::Verdict(attempt.clone().spoilt()))).await;
     }
 }
 

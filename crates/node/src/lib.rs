@@ -33,6 +33,7 @@ mod records;
 pub mod requests;
 pub(crate) mod secrets;
 mod seeds;
+mod sequel;
 pub(crate) mod shares;
 mod speed;
 mod startup;

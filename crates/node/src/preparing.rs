@@ -100,8 +100,6 @@ async fn prepare_within(
     let (allowance, nodes) = (Allowance::new(node.pool.clone(), run.memory), run.width);
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
     let spares = Box::new(node.datasets.spare_draft());
-    // A refusal among differences may be of a point that nobody asked for, so it must not end the evaluation here.
-    let file = file.filter(|_| !attempt.takes_differences());
     let build = move || {
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (before, is_traced) = (thread_time(), attempt.request().trace);
@@ -135,10 +133,10 @@ async fn prepare_within(
     let built = AssertUnwindSafe(node.datasets.scan_within(&mut allotment, build)).catch_unwind().await;
     let built = built.unwrap_or_else(|_| Ok(Ok(Err(Verdict::Refused(crashed()).into()))))??;
     if let Err(verdict) = &built
-        && let Verdict::Refused(Refusal::Input(why)) = &**verdict
+        && let Verdict::Refused(why @ (Refusal::Input(_) | Refusal::Domain(_))) = &**verdict
         && let Some(file) = file
     {
-        return Err(node.datasets.blame(&run.analyst, file, api::invalid(why)).await);
+        return Err(node.datasets.blame(&run.analyst, file, api::Error::stored(why.code(), why)).await);
     }
     Ok(built)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use api::NewEvaluation;
 use bytes::Bytes;
+use futures_util::FutureExt;
 use geometry::{Census, Columns};
 use ledger::{Demand, FitId, Ledger, Submission};
 use likelihood::{Attempt, Forecast, MAX_NEW_SITES, Machine, Members};
@@ -34,10 +35,7 @@ pub fn submission(
     let (nodes, apart) = (asked.request.nodes, first.request().predict.clone().filter(|it| is_too_long(it)));
     let needs_format_23 =
         records::needs_format_23(&asked, (&first.request().model, &first.request().marks), census);
-    let plain = earlier.map(|_| demand_of(&first, n, machine));
-    let (attempt, mut demand) = price(taught(first, earlier), n, machine);
-    demand.is_raised =
-        plain.is_some_and(|plain| demand.bytes > plain.bytes || demand.bytes_per_node > plain.bytes_per_node);
+    let (attempt, demand) = price(taught(first, earlier), n, machine);
     let (request, sites) = (encode(&asked), predict_at.map(|sites| ledger::NewSites::Dataset(sites.id)));
     if request.len() > LONGEST_ASKED {
         let message =
@@ -61,11 +59,17 @@ pub fn afresh(
     Ok(submission(request, census(&run.dataset), predict_at, None, machine)?.0)
 }
 
+/// The first attempt at a stored `request` without any [extras](Attempt::has_extras). Nothing for a prediction at new sites, which has none.
+pub fn plain_attempt(request: &[u8], census: Census) -> Option<Attempt> {
+    let asked = decode::<Asked>(request).ok().filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
+    Some(first_attempt(&asked.request, None, census, None).ok()?.0)
+}
+
 /// What a [`submission`] is made to.
 #[derive(Clone, Copy)]
 pub struct Destination {
     pub fit: FitId,
-    pub rows: usize,
+    pub census: Census,
     /// Whether the cluster optimizes the fit.
     pub is_search: bool,
 }
@@ -76,10 +80,18 @@ pub struct Destination {
 /// for memory or for its quota of `most_seconds`, begins with that. Nor is anything refused on the guess that it is a solid in time.
 pub async fn for_its_fit(
     (ledger, machine): (&Ledger, Machine),
-    Destination { fit, rows, is_search }: Destination,
+    Destination { fit, census, is_search }: Destination,
     most_seconds: impl Future<Output = Result<Option<u64>, ledger::Error>>,
     mut submission: Submission,
 ) -> Result<Submission, ledger::Error> {
+    let (rows, most_seconds) = (census.rows, most_seconds.shared());
+    // What its fit has learnt may lead it to a method that is beyond its quota.
+    if attempt(&submission.attempt).is_some_and(|it| it.takes_a_detour())
+        && is_too_dear(&submission.demand, most_seconds.clone().await?)
+        && let Some(plain) = plain_attempt(&submission.request, census)
+    {
+        (submission.attempt, submission.demand) = price(plain, rows, machine);
+    }
     let cheaper = attempt(&submission.attempt).map_or_else(Vec::new, |first| first.cheaper_starts(rows));
     if !cheaper.is_empty() {
         let most = most_seconds.await?;
@@ -167,7 +179,7 @@ pub fn demand(attempt: &Attempt, n: usize, forecast: &Forecast) -> Demand {
         efficient_nodes,
         work,
         takes_shares,
-        is_raised: false,
+        is_raised: attempt.has_extras(),
         awaits: attempt.awaits(),
     }
 }
@@ -185,17 +197,18 @@ pub fn demand_of(attempt: &Attempt, n: usize, machine: Machine) -> Demand {
     demand(attempt, n, &Forecast::new(n, attempt, machine))
 }
 
-pub fn again(attempt: Attempt, n: usize, machine: Machine) -> ledger::Verdict {
-    let (attempt, demand) = price(attempt, n, machine);
-    ledger::Verdict::Again { attempt, demand }
-}
-
 fn is_too_long(columns: &Columns) -> bool {
     columns.0.values().map(Vec::len).sum::<usize>() > MOST_LISTED_NUMBERS
 }
 
 pub fn is_too_dear(demand: &Demand, most_seconds: Option<u64>) -> bool {
     most_seconds.is_some_and(|most| demand.work.div_ceil(1000) > most)
+}
+
+/// Whether an attempt on so many `rows` is within a quota. A row of attempts for a gradient shares one.
+pub fn is_affordable(attempt: &Attempt, rows: usize, machine: Machine, most_seconds: Option<u64>) -> bool {
+    let each = demand_of(attempt, rows, machine);
+    !is_too_dear(&Demand { work: each.work.saturating_mul(attempt.attempts_in_its_row() as u64), ..each }, most_seconds)
 }
 
 /// What the cluster can give to the next attempt of a run on so many `rows`.
@@ -238,7 +251,7 @@ impl likelihood::Cluster for Capacity<'_> {
     }
 
     fn allows(&self, attempt: &Attempt) -> bool {
-        !is_too_dear(&demand_of(attempt, self.rows, self.machine), self.most_seconds)
+        is_affordable(attempt, self.rows, self.machine, self.most_seconds)
     }
 
     fn lost_a_node(&self) -> bool {

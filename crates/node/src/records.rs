@@ -13,7 +13,7 @@ use geometry::{Census, Columns, Marks};
 use ledger::DatasetId;
 use likelihood::{Attempt, Experience};
 use optimizer::{Correction, Leads};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, checksum_of};
 
@@ -55,9 +55,9 @@ pub struct Asked {
     pub correction: Option<Correction>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leads: Option<Leads>,
-    /// The cluster chooses these, so they are no part of the question.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub neighbours: Option<Neighbours>,
+    /// Up to format 23, the cluster noted a point's neighbours here. They are no part of the question.
+    #[serde(default, rename = "neighbours", skip_serializing)]
+    _neighbours: IgnoredAny,
     /// Options of a later release. To compute without them would answer another question.
     #[serde(flatten)]
     unknown: serde_json::Map<String, serde_json::Value>,
@@ -76,25 +76,12 @@ impl Asked {
                 new_sites: predict.as_ref().map(digest),
                 correction: None,
                 leads: None,
-                neighbours: None,
+                _neighbours: IgnoredAny,
                 unknown: Default::default(),
             },
             predict,
         ))
     }
-
-    pub fn with_neighbours(self, neighbours: Option<Neighbours>) -> Self {
-        Self { neighbours, ..self }
-    }
-}
-
-/// The earlier evaluations that an answer is brought into line with, by their places in the fit.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Neighbours {
-    /// The nearest.
-    pub base: u64,
-    /// The one whose gradient predicts the change from there. With none, the point's own does.
-    pub gradient: Option<u64>,
 }
 
 /// An evaluation's answer.
@@ -287,7 +274,7 @@ fn ending_of(bytes: &[u8]) -> String {
 }
 
 pub fn refusal(error: &api::Error) -> ledger::Verdict {
-    ledger::Verdict::Refused { code: error.code.to_string(), message: error.message.clone() }
+    ledger::Verdict::Refused { code: error.stored_code(), message: error.message.clone() }
 }
 
 fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) -> Saved {

@@ -408,7 +408,8 @@ pub struct Demand {
     /// Whether faster members can be given [larger shares](Run::shares) of the work.
     #[serde(default)]
     pub takes_shares: bool,
-    /// It is more than was forecast, because an earlier evaluation of its fit needed more.
+    /// Its attempt has extras that it can do without, such as what its fit has learnt. If the members cannot hold it, its run
+    /// is given no memory.
     #[serde(default)]
     pub is_raised: bool,
     /// An earlier evaluation of its fit. It does not start until the outcome of that shows.

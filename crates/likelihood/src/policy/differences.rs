@@ -30,43 +30,63 @@ const MOST_SHORTENINGS: u32 = 4;
 pub(crate) struct Differences {
     /// The attempt at the point itself.
     own: Attempt,
-    /// For each parameter, its two changes.
+    /// The places of the parameters that the gradient is by.
+    places: Vec<usize>,
+    /// For each of those, its two changes.
     offsets: Vec<[f64; 2]>,
     /// One for each of [`Self::models`], once it has been found.
     logliks: Vec<Option<f64>>,
     shortenings: u32,
+    /// How many of its attempts have ended.
+    ended: usize,
 }
 
 impl Attempt {
-    /// The first of a row of attempts, whose last answers this one's request, with a gradient from such `steps` of each parameter.
-    /// The others are at other parameters, so their answers are never given out.
-    pub fn with_differences(self, steps: &[f64]) -> Self {
-        let offsets_of = |(place, &step): (usize, &f64)| {
+    /// The first of a row of attempts, whose last answers this one's request, with a gradient by the parameters at some `places`.
+    /// `steps` has a step for every parameter. The other attempts are at other points, so their answers are never given out.
+    ///
+    /// Nothing if some parameter has no room for its steps.
+    pub fn with_differences(self, places: &[usize], steps: &[f64]) -> Option<Self> {
+        let offsets_of = |&place: &usize| {
             let is_valid = |&offset: &f64| moved(&self.request.model, place, offset).validate().is_ok();
+            let step = steps[place];
             let choices = [[-step, step], [step, 2.0 * step], [-step, -2.0 * step]];
             choices.into_iter().find(|offsets| offsets.iter().all(is_valid))
         };
-        let Some(offsets) = steps.iter().enumerate().map(offsets_of).collect() else { return self };
-        let row = Differences { own: self, offsets: Vec::new(), logliks: Vec::new(), shortenings: 0 };
-        row.with_offsets(offsets).map_or(row.own, Differences::next_attempt)
+        let offsets = places.iter().map(offsets_of).collect::<Option<_>>()?;
+        let (own, places) = (self.needing_gradient(places), places.to_vec());
+        let row = Differences { own, places, offsets: Vec::new(), logliks: Vec::new(), shortenings: 0, ended: 0 };
+        Some(row.with_offsets(offsets)?.next_attempt())
     }
 
     /// How its row goes on if it is at one of the other points, and that is refused: each parameter that it has moved takes
     /// both its steps to the opposite side. Nothing if none of them has a side left.
     pub fn with_differences_turned(&self) -> Option<Self> {
         let row = self.progress.differences.as_deref()?;
-        let changes = zip(self.request.model.values(), row.own.request.model.values()).map(|(a, b)| a - b);
+        let (here, own) = (self.request.model.values(), row.own.request.model.values());
+        let changes = row.places.iter().map(|&place| here[place] - own[place]);
         let turned = |(&[a, b], change): (&[f64; 2], f64)| match change != 0.0 && a == -b {
             true => [1.0, 2.0].map(|steps| steps * a.copysign(-change)),
             false => [a, b],
         };
-        let next = row.with_offsets(zip(&row.offsets, changes).map(turned).collect())?.next_attempt();
+        let next = row.with_offsets(zip(&row.offsets, changes).map(turned).collect())?.after_an_attempt();
         Some(next.with(|it| it.progress.spent = self.progress.spent.clone()))
     }
 
     /// Whether it is one of such a row.
     pub fn takes_differences(&self) -> bool {
         self.progress.differences.is_some()
+    }
+
+    /// Whether it is at one of the other points of such a row.
+    pub fn is_elsewhere(&self) -> bool {
+        self.progress.differences.as_ref().is_some_and(|row| row.own.request.model != self.request.model)
+    }
+
+    /// How many attempts its whole row takes if nothing more goes wrong, or one if it is in none.
+    pub fn attempts_in_its_row(&self) -> usize {
+        let left = |row: &Differences| row.logliks.iter().filter(|it| it.is_none()).count();
+        1 + self.progress.differences.as_deref().map_or(0, |row| row.ended + left(row))
     }
 
     /// What its `verdict` means for the row, if it is in one. All attempts so far have `spent` this.
@@ -87,10 +107,10 @@ impl Differences {
     /// The other points: each parameter with its two offsets, and then each pair with their second offsets.
     fn models(&self) -> impl Iterator<Item = Model> {
         let own = &self.own.request.model;
-        let offsets = self.offsets.iter().enumerate();
-        let along = offsets.flat_map(move |(place, offsets)| offsets.map(|it| moved(own, place, it)));
-        let across =
-            self.pairs().map(move |(i, j)| moved(&moved(own, i, self.offsets[i][1]), j, self.offsets[j][1]));
+        let offsets = zip(&self.places, &self.offsets);
+        let along = offsets.flat_map(move |(&place, offsets)| offsets.map(|it| moved(own, place, it)));
+        let further = |model: &Model, nth: usize| moved(model, self.places[nth], self.offsets[nth][1]);
+        let across = self.pairs().map(move |(i, j)| further(&further(own, i), j));
         along.chain(across)
     }
 
@@ -120,12 +140,16 @@ impl Differences {
         next.with(|it| it.progress.differences = Some(self.into()))
     }
 
+    fn after_an_attempt(self) -> Attempt {
+        Self { ended: self.ended + 1, ..self }.next_attempt()
+    }
+
     /// What follows the answer at the point that it wanted. The gradient is empty if the steps stay too long.
     fn after(&self, loglik: f64, quadratic: f64) -> ControlFlow<Gradient, Attempt> {
         if let Some(nth) = self.wanted() {
             let mut next = self.clone();
             next.logliks[nth] = Some(loglik);
-            return Continue(next.next_attempt());
+            return Continue(next.after_an_attempt());
         }
         let gradient = self.gradient(loglik);
         let shortened = |(place, offsets): (usize, &[f64; 2])| {
@@ -136,7 +160,7 @@ impl Differences {
         match self.with_offsets(self.offsets.iter().enumerate().map(shortened).collect()) {
             None => Break(gradient),
             Some(_) if self.shortenings == MOST_SHORTENINGS => Break(Gradient::default()),
-            Some(next) => Continue(Self { shortenings: self.shortenings + 1, ..next }.next_attempt()),
+            Some(next) => Continue(Self { shortenings: self.shortenings + 1, ..next }.after_an_attempt()),
         }
     }
 
@@ -146,7 +170,7 @@ impl Differences {
     fn gradient(&self, own: f64) -> Gradient {
         let count = self.offsets.len();
         let mut gradient = Gradient {
-            parameters: (0..count).collect(),
+            parameters: self.places.clone(),
             of_quadratic: vec![0.0; count],
             information: vec![vec![0.0; count]; count],
             ..Gradient::default()
@@ -192,7 +216,7 @@ mod tests {
     /// The gradient that a row finds. `loglik` takes the change from its point, and gives nothing where that is refused.
     fn gradient(loglik: impl Fn(&[f64]) -> Option<f64>) -> Option<Gradient> {
         let model = Model::matern(POINT[0], POINT[1], POINT[2], POINT[3]);
-        let mut attempt = Attempt::first(Request::at(model), 1000).with_differences(&[STEP; 4]);
+        let mut attempt = Attempt::first(Request::at(model), 1000).with_differences(&[0, 1, 2, 3], &[STEP; 4])?;
         let mut answered = Vec::new();
         loop {
             let change = Vec::from_iter(zip(attempt.request.model.values(), POINT).map(|(a, b)| a - b));

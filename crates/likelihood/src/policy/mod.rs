@@ -11,6 +11,7 @@ mod confinement;
 mod differences;
 mod distance;
 mod experience;
+mod extras;
 mod hold_out;
 pub(crate) mod repeats;
 pub(crate) mod retry;
@@ -25,6 +26,7 @@ pub(crate) use self::anchor::Found;
 pub use self::anchor::Wanted;
 pub use self::attempt::Attempt;
 pub use self::experience::Experience;
+pub use self::extras::Smoothing;
 pub(crate) use self::shortage::Lack;
 #[cfg(feature = "testing")]
 pub use self::shortage::Unconstrained;

@@ -1,6 +1,6 @@
 //! How an attempt ends.
 
-use covariance::{MAX_STATIONS, MeanError};
+use covariance::{ScaleError, MAX_STATIONS, MeanError};
 use graph::Interval;
 use problem::predictors::Predictors;
 use queries::{Coefficients, Gradient, Prediction};
@@ -99,6 +99,9 @@ pub enum Refusal {
     /// The covariates or the new sites cannot be used.
     #[error("{0}")]
     Input(String),
+    /// A parameter is outside the values that this data allows.
+    #[error("{0}")]
+    Domain(String),
     /// The log-likelihood passed, but its predictions or its gradient did not.
     #[error(
         "the prediction variances or the gradient cannot be vouched for even in double precision; raise the nugget, \
@@ -211,15 +214,19 @@ pub enum Refusal {
 
 impl From<MeanError> for Refusal {
     fn from(why: MeanError) -> Self {
-        Self::Input(why.to_string())
+        match why {
+            MeanError::NoLogarithm(_) | MeanError::Scale(ScaleError::Extreme) => Self::Domain(why.to_string()),
+            _ => Self::Input(why.to_string()),
+        }
     }
 }
 
 impl Refusal {
-    /// The error code of the public interface.
+    /// The code that the ledger keeps.
     pub fn code(&self) -> &'static str {
         match self {
             Self::Input(_) => "invalid_input",
+            Self::Domain(_) => "outside_domain",
             Self::NotPositiveDefinite { .. } | Self::RepeatedSite { .. } => "not_positive_definite",
             Self::IllConditioned { .. }
             | Self::NearZero { .. }

@@ -15,7 +15,7 @@ use super::datasets::{refuse_doubted, refuse_doubted_among};
 use super::errors::Reply;
 use super::extract::{Bearer, Document, Key, Path, Query};
 use super::listing::{self, Range};
-use super::submitter::Submitter;
+use super::submitter::{Place, Submitter};
 use crate::pricing;
 use crate::records::{self, Asked, Earlier, Saved};
 use crate::{batches, maps, neighbours};
@@ -24,7 +24,7 @@ use crate::{batches, maps, neighbours};
 const LONGEST_REQUEST: usize = 12 << 20;
 
 /// Submit an evaluation. Answers once its place in the fit is on two disks.
-#[utoipa::path(post, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path)),
+#[utoipa::path(post, path = "/v1/fits/{id}/evaluations", tag = "evaluations", params(("id" = String, Path), Place),
     request_body = NewEvaluation, responses((status = OK, body = Evaluation)))]
 pub async fn submit(
     app: App,
@@ -57,22 +57,18 @@ pub async fn submit(
     let lesson = earlier.clone();
     let price = move || pricing::submission(request, census, predict_at.as_ref(), lesson.as_ref(), machine);
     let (submission, apart) = app.aside(price).await?;
-    let to = pricing::Destination { fit: id, rows: fit.n, is_search: false };
+    let to = pricing::Destination { fit: id, census, is_search: false };
     let submission =
         pricing::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
             .await?;
     let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
     let submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
     let Some(columns) = apart else {
-        let (asked, recent) = (submission.request.clone(), &app.node.recent_points);
-        let submission = Box::pin(neighbours::tied(by, (&caller, &fit), recent, submission)).await?;
-        return match (app.ledger.submit(&caller, key.clone(), id, submission).await, key) {
-            // An earlier try of this request may have just taken effect, with other neighbours.
-            (Err(reused @ ledger::Error::KeyReused), Some(key)) => {
-                again(&app.ledger.evaluation_by_key(&caller, key).await?.ok_or(reused)?, id, &asked)
-            }
-            (submitted, _) => show(&submitted.inspect(|it| recent.note(it))?).map(Json),
-        };
+        let requests = app.node.recent_points.of(&app.ledger, &caller, id);
+        let submission = Box::pin(neighbours::foreseen(requests, (&fit, machine), submission)).await?;
+        let submitted = app.ledger.submit(&caller, key, id, submission).await?;
+        requests.note(&submitted);
+        return show(&submitted).map(Json);
     };
     // So long a body may have taken a while to come.
     app.ledger.confirm_token().await?;
@@ -83,9 +79,7 @@ pub async fn submit(
 
 /// The `first` evaluation that had a request's key, if it is in the same `fit` and `asked` the same.
 fn again(first: &ledger::Evaluation, fit: FitId, asked: &[u8]) -> Reply<Evaluation> {
-    let before =
-        records::decode::<Asked>(&first.request).map(|it| records::encode(&it.with_neighbours(None)));
-    let is_same = first.fit == fit && before.is_ok_and(|before| records::agree::<Asked>(&before, asked));
+    let is_same = first.fit == fit && records::agree::<Asked>(&first.request, asked);
     if is_same { show(first).map(Json) } else { Err(ledger::Error::KeyReused.into()) }
 }
 

@@ -11,16 +11,25 @@ use axum::http::request::Parts;
 use futures_util::future::OptionFuture;
 use ledger::{Caller, Evaluation, Fit};
 use likelihood::Experience;
+use serde::Deserialize;
 
 use super::app::App;
-use super::extract::{Bearer, Key, Path};
+use super::extract::{Bearer, Key, Path, Query};
 use super::room::{Pass, Submitted};
+
+/// Where a submission stands among the points of a batch.
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Place {
+    /// It learns as if at most so many of the fit's evaluations had ended, so that timing changes none of its bits.
+    ended: Option<u64>,
+}
 
 /// Who submits, and to what.
 pub struct Submitter {
     pub caller: Caller,
     pub key: Option<String>,
-    /// Its absence is reported after any fault of the body.
+    /// Its absence is reported after any fault of the body. It has no more settled evaluations than the [`Place`] allows.
     pub fit: Result<Fit, ledger::Error>,
     /// The last evaluation whose outcome shows, if the fit's evaluations learn from each other.
     pub latest: Option<Evaluation>,
@@ -51,6 +60,8 @@ impl FromRequestParts<App> for Submitter {
             app.ledger.fit(&caller, id, Duration::ZERO),
             OptionFuture::from(last.and_then(|it| it.teacher).map(read)),
         );
+        let Query(Place { ended }) = Query::from_request_parts(parts, &app).await?;
+        let fit = fit.map(|fit| Fit { settled: ended.unwrap_or(u64::MAX).min(fit.settled), ..fit });
         let fit = match fit {
             Ok(_) | Err(ledger::Error::NotFound(_)) => looked_up.map(|()| fit)?,
             Err(error) => return Err(error.into()),

@@ -4,169 +4,159 @@
 //! one, its *base*, is evaluated and checked as usual, and its answer is then moved to the base's answer plus the change that
 //! a gradient predicts. The move is added to its bound, so nothing is trusted (Lemma 66 of `docs/method.md`).
 //!
-//! The base is chosen when the point is submitted, and is saved with the request. So neither timing nor the loss of a node
-//! changes a bit. See `journal/bugs/own-optimizers.md`.
+//! The neighbours follow from the evaluations before the point's `seq`, and are chosen for good when its answer is saved. So it
+//! does not matter how the requests arrived, or which were cancelled. They are also foreseen at its submission and at the start
+//! of its run, so that it seldom has to be evaluated twice. See `journal/decisions/neighbours.md`.
 
 mod choice;
 mod recent;
 mod smoothing;
 
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ledger::{Caller, Demand, EvaluationState, Ledger, Role, Run, Submission};
-use likelihood::{Attempt, Machine, Verdict};
+use ledger::{EvaluationState, Submission};
+use likelihood::{Attempt, Machine, Smoothing};
 
-use self::choice::Point;
-pub use self::recent::{RecentPoints, for_each};
+use self::choice::{Earlier, Known, Point, Tie};
+pub use self::recent::{RecentPoints, Requests, for_each};
 use self::smoothing::Answered;
-use super::build::BUILD_MARK;
 use super::pricing;
-use super::records::{self, Asked, Neighbours, Saved};
+use super::records::{self, Saved};
 
 /// The step of a gradient by differences, as a share of each parameter's size. The error of a parabola is about its square.
 const STEP: f64 = 1e-3;
 
-/// How a run starts again once a gradient that nobody asked for has failed it.
-#[derive(Clone)]
-pub enum Afresh {
-    ByDifferences,
-    /// With this attempt, which takes the differences on the other side of one that was refused.
-    Turned(Box<Attempt>),
-    AsAsked,
+/// A point, and what the ledger shows of the points that it is tied to.
+pub struct Neighbours {
+    point: Point,
+    tie: Option<Tie>,
+    /// Those of them that are saved, by `seq`.
+    answers: BTreeMap<u64, Answered>,
+    /// Whether no outcome of an earlier point could give it a tie.
+    is_alone: bool,
 }
 
-impl Afresh {
-    /// From the `first` attempt at the request.
-    pub fn attempt(self, first: Attempt) -> Attempt {
-        let steps = Vec::from_iter(choice::sizes(&first.request().model).map(|size| STEP * size));
-        match self {
-            Self::ByDifferences => first.with_differences(&steps),
-            Self::Turned(next) => *next,
-            Self::AsAsked => first,
-        }
+/// What a point needs before its answer can be brought into line.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Needs {
+    /// The last of its neighbours, if that has not ended.
+    pub awaits: Option<u64>,
+    /// If no neighbour has a gradient for it, and it asks for none: the places of the parameters that it needs one by.
+    pub gradient: Option<Vec<usize>>,
+}
+
+impl Needs {
+    /// Whether the answer of this `attempt` could be saved now.
+    pub fn are_met_by(&self, attempt: &Attempt) -> bool {
+        self.awaits.is_none() && !self.lack_a_gradient_in(attempt)
+    }
+
+    /// Whether they call for a gradient that this `attempt` neither seeks nor has given up.
+    pub fn lack_a_gradient_in(&self, attempt: &Attempt) -> bool {
+        self.gradient.is_some() && attempt.needed_gradient().is_none() && !attempt.has_forgone_gradient()
     }
 }
 
-/// The same `submission` to a `fit`, but tied to its neighbours if it has any. It then waits for their answers, and finds the
-/// gradient if none of them does.
-pub async fn tied(
-    (ledger, machine): (&Ledger, Machine),
-    (caller, fit): (&Caller, &ledger::Fit),
-    recent: &RecentPoints,
+impl Neighbours {
+    pub fn needs(&self) -> Needs {
+        let Some(Tie { base, source, changed }) = &self.tie else { return Needs::default() };
+        let last = source.unwrap_or(*base).max(*base);
+        let finds_its_own = source.is_none() && !self.point.asks_for_gradient();
+        Needs {
+            awaits: Some(last).filter(|seq| !self.answers.contains_key(seq)),
+            gradient: finds_its_own.then(|| changed.clone()),
+        }
+    }
+
+    /// The record of the point's `answer`, moved into line. Its [needs](Self::needs) must be met. Nothing if it has changed in memory.
+    pub fn smooth(&self, answer: &[u8]) -> Option<Bytes> {
+        let make = || {
+            let read = || Some(Answered { point: self.point.clone(), saved: Saved::read(answer).ok()? });
+            let Some(Tie { base, source, .. }) = &self.tie else { return Some(records::encode(&read()?.alone())) };
+            let own = read()?;
+            let source = source.map_or(&own, |seq| &self.answers[&seq]);
+            Some(records::encode(&read()?.smoothed(*base, &self.answers[base], source)))
+        };
+        // The numbers are outside their seal meanwhile, so this is done twice.
+        make().filter(|smoothed| Some(smoothed) == make().as_ref())
+    }
+}
+
+/// The neighbours of a `request` that has this `seq`. Nothing if it is of a kind that has none.
+pub async fn of(requests: Requests<'_>, request: &[u8], seq: u64) -> Result<Option<Neighbours>, ledger::Error> {
+    let Some(point) = records::decode(request).ok().and_then(|it| Point::new(&it)) else { return Ok(None) };
+    let recent = requests.before(seq).await?;
+    // The outcomes of earlier points are read only if their requests show that it may have a tie.
+    let first = recent.iter().find(|(_, it)| point.reaches(it)).map(|(seq, _)| *seq);
+    let Some(first) = first.filter(|_| point.tie(&in_view(&recent, &BTreeMap::new())).is_some()) else {
+        return Ok(Some(Neighbours { point, tie: None, answers: BTreeMap::new(), is_alone: true }));
+    };
+    let mut outcomes = BTreeMap::new();
+    let read = |it: &ledger::Evaluation| match &it.state {
+        EvaluationState::Saved(answer) => _ = outcomes.insert(it.seq, Saved::read(answer).ok()),
+        EvaluationState::Failed(_) => _ = outcomes.insert(it.seq, None),
+        EvaluationState::Queued | EvaluationState::Running => {}
+    };
+    for_each(requests.ledger, (requests.caller, requests.fit), first..seq, read).await?;
+    let tie = point.tie(&in_view(&recent, &outcomes));
+    let is_tied = |seq: u64| tie.as_ref().is_some_and(|it| it.base == seq || it.source == Some(seq));
+    let answered = |(seq, point)| Some((seq, Answered { point, saved: outcomes.remove(&seq)?? }));
+    let answers = recent.into_iter().filter(|(seq, _)| is_tied(*seq)).filter_map(answered).collect();
+    Ok(Some(Neighbours { point, tie, answers, is_alone: false }))
+}
+
+/// The `recent` points as their `outcomes` show them, where those are known, and else as they are expected to end.
+fn in_view(recent: &[(u64, Point)], outcomes: &BTreeMap<u64, Option<Saved>>) -> Vec<Earlier> {
+    let mut earlier = Vec::new();
+    for (seq, point) in recent.iter().cloned() {
+        match outcomes.get(&seq) {
+            None => earlier.push(Earlier::expected(seq, point, &earlier)),
+            Some(None) => {}
+            Some(Some(saved)) => {
+                let gradient = Known::Saved(saved.any_gradient().cloned());
+                earlier.push(Earlier { seq, point, base: saved.report.smoothed_from, gradient });
+            }
+        }
+    }
+    earlier
+}
+
+/// The same `submission`, made ready for the neighbours that it has if it is the next of its `fit`. It then waits for their
+/// answers, and finds the gradient if none of them does.
+pub async fn foreseen(
+    requests: Requests<'_>,
+    (fit, machine): (&ledger::Fit, Machine),
     submission: Submission,
-) -> Result<Submission, api::Error> {
-    let asked: Asked = records::decode(&submission.request)?;
-    let Some(point) = Point::new(&asked) else { return Ok(submission) };
-    let Some(neighbours) = choose(ledger, (caller, fit), recent, &point).await? else {
-        return Ok(submission);
-    };
-    // An earlier release would refuse such a request.
-    if ledger.status(caller).await?.members.iter().any(|member| member.profile.build != BUILD_MARK) {
-        return Ok(submission);
-    }
-    let mut tied = submission.clone();
-    if neighbours.gradient.is_none() && !point.asks_for_gradient() {
-        let attempt = records::attempt(&submission.attempt).expect("this build has just stored it");
-        let (priced, demand) = pricing::price(attempt.clone().with_unasked_gradient(), fit.n, machine);
-        if is_refused(ledger, fit.id, demand, ledger.most_seconds(caller).await?).await? {
-            tied.attempt = records::enclose(Afresh::ByDifferences.attempt(attempt));
-        } else {
-            (tied.attempt, tied.demand) =
-                (priced, Demand { is_raised: submission.demand.is_raised, ..demand });
+) -> Result<Submission, ledger::Error> {
+    let Some(neighbours) = of(requests, &submission.request, fit.submitted).await? else { return Ok(submission) };
+    let smoothing = if neighbours.is_alone { Smoothing::NotIfAt(fit.submitted) } else { Smoothing::Perhaps };
+    let attempt = records::attempt(&submission.attempt).expect("this build has just stored it");
+    let (mut attempt, mut demand) = (attempt.with_smoothing(smoothing), submission.demand);
+    let Needs { awaits, gradient } = neighbours.needs();
+    if let Some(needed) = gradient {
+        let Requests { ledger, caller, .. } = requests;
+        let (refusal, most) = tokio::try_join!(ledger.refusal(fit.id, demand), ledger.most_seconds(caller))?;
+        // An attempt with such a gradient is never refused, so what admission would refuse must not become one.
+        if refusal.is_none() || demand.is_raised {
+            attempt = with_gradient(attempt, &needed, |it| pricing::is_affordable(it, fit.n, machine, most));
+            demand = pricing::demand_of(&attempt, fit.n, machine);
         }
     }
-    tied.demand.awaits = tied.demand.awaits.max(Some(neighbours.base)).max(neighbours.gradient);
-    tied.request = records::encode(&asked.with_neighbours(Some(neighbours)));
-    Ok(tied)
+    demand.awaits = demand.awaits.max(awaits);
+    Ok(Submission { attempt: records::enclose(attempt), demand, ..submission })
 }
 
-/// The neighbours of a `point`. The outcomes of earlier points are read only if their requests show that it may have some.
-async fn choose(
-    ledger: &Ledger,
-    (caller, fit): (&Caller, &ledger::Fit),
-    recent: &RecentPoints,
-    point: &Point,
-) -> Result<Option<Neighbours>, ledger::Error> {
-    let mut earlier = recent.of(ledger, (caller, fit)).await?;
-    let nth = earlier.iter().position(|(_, it)| point.reaches(it));
-    let Some(nth) = nth.filter(|_| point.neighbours(&earlier).is_some()) else { return Ok(None) };
-    let wanted = earlier[nth].0..fit.submitted;
-    earlier.truncate(nth);
-    let read = |it: &ledger::Evaluation| {
-        earlier.extend(recent::point_of(it).and_then(|point| Some((it.seq, point.after(&it.state)?))));
-    };
-    recent::for_each(ledger, (caller, fit.id), wanted, read).await?;
-    Ok(point.neighbours(&earlier))
+/// The `first` attempt at a request, with the best gradient by the `needed` parameters that its quota `allows`.
+pub fn with_gradient(first: Attempt, needed: &[usize], allows: impl Fn(&Attempt) -> bool) -> Attempt {
+    let exact = first.clone().with_unasked_gradient(needed);
+    if allows(&exact) { exact } else { with_differences(first, needed, allows) }
 }
 
-/// How a `run` should start again, if this `verdict` would cost it its answer, perhaps only because of a gradient that nobody
-/// asked for.
-pub async fn after_failed_gradient(
-    (ledger, machine): (&Ledger, Machine),
-    run: Run,
-    verdict: &Verdict,
-) -> Result<Option<Afresh>, api::Error> {
-    let asked = records::decode::<Asked>(&run.request).ok().filter(|it| it.neighbours.is_some());
-    let point = asked.and_then(|it| Point::new(&it)).filter(|it| !it.asks_for_gradient());
-    let Some((point, attempt)) = point.and_then(|point| Some((point, records::attempt(&run.attempt)?)))
-    else {
-        return Ok(None);
-    };
-    let is_elsewhere = attempt.request().model.values() != point.model.values();
-    let afresh = match attempt.request().gradient.is_empty() {
-        false => Afresh::ByDifferences,
-        true if attempt.takes_differences() || is_elsewhere => Afresh::AsAsked,
-        true => return Ok(None),
-    };
-    let has_failed = match verdict {
-        // Whatever became of its row of attempts, no answer is saved for another point.
-        Verdict::Answer(_) => is_elsewhere,
-        Verdict::Refused(_) | Verdict::Short(..) => true,
-        Verdict::Again(next) => {
-            let demand = pricing::demand_of(next, run.dataset.n, machine);
-            is_refused(ledger, run.fit, demand, run.most_seconds).await?
-        }
-    };
-    Ok(has_failed.then(|| attempt.with_differences_turned().map_or(afresh, |it| Afresh::Turned(it.into()))))
-}
-
-async fn is_refused(
-    ledger: &Ledger,
-    fit: ledger::FitId,
-    demand: Demand,
-    most_seconds: Option<u64>,
-) -> Result<bool, ledger::Error> {
-    Ok(pricing::is_too_dear(&demand, most_seconds) || ledger.refusal(fit, demand).await?.is_some())
-}
-
-/// The `record` of a run's answer, moved into line with its neighbours if it has any. Nothing if it has changed in memory.
-pub async fn smoothed(ledger: &Ledger, run: Run, record: Bytes) -> Result<Option<Bytes>, api::Error> {
-    let Ok(Asked { neighbours: Some(Neighbours { base, gradient }), .. }) = records::decode(&run.request)
-    else {
-        return Ok(Some(record));
-    };
-    // The run has waited for both, so their outcomes are final.
-    let owner = Caller { owner: run.analyst.clone(), role: Role::Analyst };
-    let base = ledger.evaluation(&owner, run.fit, base, Duration::ZERO).await?;
-    let source = match gradient {
-        Some(seq) => Some(ledger.evaluation(&owner, run.fit, seq, Duration::ZERO).await?),
-        None => None,
-    };
-    let make = || {
-        let own = answered(&run.request, &record)?;
-        let source = source.as_ref().map_or_else(|| answered(&run.request, &record), saved_in);
-        Some(records::encode(&own.smoothed(base.seq, saved_in(&base).as_ref(), source.as_ref())))
-    };
-    // The numbers are outside their seal meanwhile, so this is done twice.
-    Ok(make().filter(|smoothed| Some(smoothed) == make().as_ref()))
-}
-
-fn saved_in(evaluation: &ledger::Evaluation) -> Option<Answered> {
-    let EvaluationState::Saved(answer) = &evaluation.state else { return None };
-    answered(&evaluation.request, answer)
-}
-
-fn answered(request: &[u8], answer: &[u8]) -> Option<Answered> {
-    Some(Answered { point: Point::new(&records::decode(request).ok()?)?, saved: Saved::read(answer).ok()? })
+/// The same with a gradient by differences: by every parameter, so that later points can share it, or else by the `needed` ones.
+pub fn with_differences(first: Attempt, needed: &[usize], allows: impl Fn(&Attempt) -> bool) -> Attempt {
+    let steps = Vec::from_iter(choice::sizes(&first.request().model).map(|size| STEP * size));
+    let all = Vec::from_iter(0..steps.len());
+    let rows = [&all, needed].into_iter().filter_map(|places| first.clone().with_differences(places, &steps));
+    rows.into_iter().find(allows).unwrap_or_else(|| first.forgoing_gradient())
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Instant;
 
-use ledger::{Caller, Evaluation, FitId, Ledger};
+use ledger::{Caller, Evaluation, FitId, Ledger, MemberId};
 use parking_lot::Mutex;
 
 use super::choice::Point;
@@ -22,15 +22,38 @@ pub struct RecentPoints(Mutex<HashMap<FitId, Window>>);
 
 struct Window {
     used: Instant,
+    /// This node's identity when it began. A recovery may give out a `seq` again, and gives every node another identity.
+    member: Option<MemberId>,
     /// By `seq`. A request that can be nobody's neighbour, such as a prediction, has no point.
     points: BTreeMap<u64, Option<Point>>,
 }
 
+/// A fit's requests, as one of its owner's callers reads them through this node.
+#[derive(Clone, Copy)]
+pub struct Requests<'a> {
+    pub ledger: &'a Ledger,
+    pub caller: &'a Caller,
+    pub fit: FitId,
+    recent: &'a RecentPoints,
+    member: Option<MemberId>,
+}
+
 impl RecentPoints {
+    pub fn of<'a>(&'a self, ledger: &'a Ledger, caller: &'a Caller, fit: FitId) -> Requests<'a> {
+        let member = ledger.assignments().borrow().me.map(|it| it.id);
+        Requests { ledger, caller, fit, recent: self, member }
+    }
+}
+
+impl Requests<'_> {
     pub fn note(&self, evaluation: &Evaluation) {
-        let (point, used) = (point_of(evaluation), Instant::now());
-        let mut fits = self.0.lock();
-        let window = fits.entry(evaluation.fit).or_insert_with(|| Window { used, points: BTreeMap::new() });
+        let (point, used, member) = (point_of(evaluation), Instant::now(), self.member);
+        let mut fits = self.recent.0.lock();
+        let empty = || Window { used, member, points: BTreeMap::new() };
+        let window = fits.entry(self.fit).or_insert_with(empty);
+        if window.member != member {
+            *window = empty();
+        }
         window.used = used;
         window.points.insert(evaluation.seq, point);
         window.points.retain(|&seq, _| seq.abs_diff(evaluation.seq) <= 2 * WINDOW);
@@ -41,15 +64,12 @@ impl RecentPoints {
         }
     }
 
-    /// The latest points of a `fit`, in order. It reads from the ledger only if some came through another node.
-    pub(super) async fn of(
-        &self,
-        ledger: &Ledger,
-        (caller, fit): (&Caller, &ledger::Fit),
-    ) -> Result<Vec<(u64, Point)>, ledger::Error> {
-        let mut wanted = fit.submitted.saturating_sub(WINDOW)..fit.submitted;
+    /// The latest points before a `seq`, in order. It reads from the ledger only if some came through another node.
+    pub(super) async fn before(&self, seq: u64) -> Result<Vec<(u64, Point)>, ledger::Error> {
+        let mut wanted = seq.saturating_sub(WINDOW)..seq;
         let mut points = Vec::new();
-        if let Some(window) = self.0.lock().get(&fit.id) {
+        let is_current = |it: &&Window| it.member.is_some() && it.member == self.member;
+        if let Some(window) = self.recent.0.lock().get(&self.fit).filter(is_current) {
             while let Some(point) = window.points.get(&wanted.start).filter(|_| !wanted.is_empty()) {
                 points.extend(point.clone().map(|it| (wanted.start, it)));
                 wanted.start += 1;
@@ -59,12 +79,12 @@ impl RecentPoints {
             self.note(evaluation);
             points.extend(point_of(evaluation).map(|it| (evaluation.seq, it)));
         };
-        for_each(ledger, (caller, fit.id), wanted, read).await?;
+        for_each(self.ledger, (self.caller, self.fit), wanted, read).await?;
         Ok(points)
     }
 }
 
-pub fn point_of(evaluation: &Evaluation) -> Option<Point> {
+fn point_of(evaluation: &Evaluation) -> Option<Point> {
     Point::new(&records::decode(&evaluation.request).ok()?)
 }
 

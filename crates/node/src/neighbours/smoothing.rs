@@ -4,7 +4,7 @@ use covariance::{Model, SmallFactor};
 use likelihood::Gradient;
 use optimizer::PROMISED;
 
-use super::choice::{Point, SHORT_STEP, distance};
+use super::choice::{NEAR, Point, SHORT_STEP, distance, distance_by};
 use crate::records::Saved;
 
 /// The most that a bound may come to. The rest of the promise covers the ratio of the answer to the exact value.
@@ -20,15 +20,12 @@ pub struct Answered {
 
 impl Answered {
     /// The answer to save. It is in line with that of its `base`, which is evaluation `seq`, by the gradient of `source`.
-    /// It stays where it is if either has failed, or if the move would be too long.
-    pub fn smoothed(self, seq: u64, base: Option<&Self>, source: Option<&Self>) -> Saved {
-        let moved = base.zip(source).and_then(|(base, source)| self.moved(base, source));
-        let gradient = base.filter(|_| moved.is_some()).and_then(|base| self.moved_gradient(base));
-        let Self { point, mut saved } = self;
+    /// It stays where it is if there is no gradient, or if the move would be too long.
+    pub fn smoothed(self, seq: u64, base: &Self, source: &Self) -> Saved {
+        let moved = self.moved(base, source);
+        let gradient = moved.and_then(|_| self.moved_gradient(base));
+        let mut saved = self.alone();
         saved.gradient = gradient.or(saved.gradient);
-        if !point.asks_for_gradient() {
-            saved.unasked_gradient = saved.gradient.take();
-        }
         if let Some((loglik, error_bound)) = moved {
             // The noise is the log-determinant's, since the error of the quadratic form is of second order.
             saved.logdet -= 2.0 * (loglik - saved.loglik);
@@ -37,17 +34,26 @@ impl Answered {
         saved
     }
 
+    /// The answer to save, if it has no neighbours.
+    pub fn alone(self) -> Saved {
+        let Self { point, mut saved } = self;
+        if !point.asks_for_gradient() {
+            saved.unasked_gradient = saved.gradient.take();
+        }
+        saved
+    }
+
     /// The new log-likelihood and its relative bound.
     fn moved(&self, base: &Self, source: &Self) -> Option<(f64, f64)> {
         let (from, to) = (&base.point.model, &self.point.model);
-        let loglik =
-            base.saved.loglik + change(source.saved.any_gradient()?, &source.point.model, [from, to]);
+        let gradient = source.saved.any_gradient()?;
+        let loglik = base.saved.loglik + change(gradient, &source.point.model, [from, to]);
         let error = |it: &Self| it.saved.error_bound * it.saved.loglik.abs();
         let length = (loglik - self.saved.loglik).abs();
         let bound = (error(self) + length) / loglik.abs();
         // A longer move than both errors together shows that the prediction is worse than the answer.
         let is_plausible = length <= error(self) + error(base);
-        let leaves_room = distance(from, to) <= SHORT_STEP || length <= MOST_FOR_A_LONG_STEP * loglik.abs();
+        let leaves_room = is_short(gradient, from, to) || length <= MOST_FOR_A_LONG_STEP * loglik.abs();
         (is_plausible && leaves_room && bound <= MOST_BOUND).then_some((loglik, bound))
     }
 
@@ -56,7 +62,7 @@ impl Answered {
     fn moved_gradient(&self, base: &Self) -> Option<Gradient> {
         let (own, before) = (self.saved.gradient.as_ref()?, base.saved.gradient.as_ref()?);
         let (from, to) = (&base.point.model, &self.point.model);
-        if own.parameters != before.parameters || distance(from, to) > SHORT_STEP {
+        if own.parameters != before.parameters || !is_short(before, from, to) {
             return None;
         }
         let step = Vec::from_iter(own.parameters.iter().map(|&i| to.values()[i] - from.values()[i]));
@@ -68,6 +74,11 @@ impl Answered {
         let (length, bound) = (tile::dot(&shift, &shift).sqrt(), own.error_bound?);
         (length <= 2.0 * bound).then_some(Gradient { error_bound: Some(bound + length), ..moved })
     }
+}
+
+/// Whether the step between two models is short, both for the parameters' sizes and by the information of a `gradient`.
+fn is_short(gradient: &Gradient, from: &Model, to: &Model) -> bool {
+    distance(from, to) <= SHORT_STEP && distance_by(gradient, from, to) <= NEAR
 }
 
 /// The change in the log-likelihood between two models, by the parabola that has the `gradient` and its information `at` a third.
@@ -106,7 +117,7 @@ mod tests {
             "report": api::Report::default(),
         });
         Answered {
-            point: point([variance, 1.0, 0.5, 0.1], false, None),
+            point: point([variance, 1.0, 0.5, 0.1], false),
             saved: serde_json::from_value(saved).unwrap(),
         }
     }
@@ -115,7 +126,7 @@ mod tests {
     fn differences_are_those_of_the_exact_values() {
         let base = answered(1.0, 2e-6, 300.0);
         for step in [1e-8, -1e-6, 1e-4] {
-            let saved = answered(1.0 + step, -1e-6, 0.0).smoothed(0, Some(&base), Some(&base));
+            let saved = answered(1.0 + step, -1e-6, 0.0).smoothed(0, &base, &base);
             let error = saved.loglik - base.saved.loglik - (exact(1.0 + step) - exact(1.0));
             assert!(error.abs() < 1e-11 && saved.logdet == -2.0 * saved.loglik, "{step}: {error}");
             assert!(saved.gradient.is_none() && saved.unasked_gradient.is_some());
@@ -127,10 +138,10 @@ mod tests {
         let asking = |variance, slope| {
             let mut saved = answered(variance, 0.0, slope).saved;
             saved.gradient.as_mut().unwrap().error_bound = Some(1e-3);
-            Answered { point: point([variance, 1.0, 0.5, 0.1], true, None), saved }
+            Answered { point: point([variance, 1.0, 0.5, 0.1], true), saved }
         };
         let base = asking(1.0, 300.0);
-        let after = |slope| asking(1.0 + 1e-8, slope).smoothed(0, Some(&base), Some(&base)).gradient.unwrap();
+        let after = |slope| asking(1.0 + 1e-8, slope).smoothed(0, &base, &base).gradient.unwrap();
         let (near, far) = (after(300.05), after(301.0));
         assert!((near.of_loglik()[0] - (300.0 - 4e-5)).abs() < 1e-10);
         assert!((near.error_bound.unwrap() - (1e-3 + 0.05 / 4e3_f64.sqrt())).abs() < 1e-5);
@@ -143,7 +154,7 @@ mod tests {
         let (variance, mut moves) = (1.0 + 1e-6, 0);
         for slope in (0..500).map(f64::from).chain([1e300, -1e9]) {
             let base = answered(1.0, 0.0, slope);
-            let saved = answered(variance, 0.999e4 * BOUND, 0.0).smoothed(0, Some(&base), Some(&base));
+            let saved = answered(variance, 0.999e4 * BOUND, 0.0).smoothed(0, &base, &base);
             assert!(
                 (saved.loglik - exact(variance)).abs() <= saved.error_bound * saved.loglik.abs(),
                 "{slope}"

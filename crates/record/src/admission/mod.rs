@@ -265,13 +265,14 @@ struct Claim {
 }
 
 /// Decides what starts, what is recalled to start again on fewer nodes, and what can never fit.
-pub fn admit(mut nodes: Vec<Node>, absent: &Absent, queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
+pub fn admit(mut nodes: Vec<Node>, absent: &Absent, mut queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
     let capacities = Capacities::of(&nodes);
     let roster = Roster { present: &capacities, absent };
     nodes.retain(|node| node.answering);
     if nodes.is_empty() {
         return Vec::new();
     }
+    queues.iter_mut().flat_map(|queue| &mut queue.jobs).for_each(|job| roster.waive_if_unheld(job));
     let mut shares = divide(&nodes, &capacities, &queues);
     let seats = moves::settle(&mut shares, &queues, &nodes);
     let claim = |((queue, share), seats): ((Queue, Share), _)| Claim {

@@ -65,6 +65,14 @@ impl Roster<'_> {
         hoped_for.shortfall(&job.demand).map(|_| Failure::Stranded { needed, available })
     }
 
+    /// A [raised](Demand::is_raised) demand is never refused, and waits for nobody. If the members that are there cannot hold it,
+    /// it starts on one of them with no memory. That member then reports what the evaluation asks for in its place.
+    pub fn waive_if_unheld(&self, job: &mut Job) {
+        if job.demand.is_raised && !self.present.could_hold(&job.demand) {
+            (job.demand, job.forced) = (Demand { useful_nodes: 1, ..Demand::default() }, None);
+        }
+    }
+
     fn with_those_awaited_at(&self, time: Stamp) -> Capacities {
         let awaited = self.absent.members.iter().filter(|gone| gone.is_awaited_at(time));
         Capacities::new(self.present.0.iter().copied().chain(awaited.map(|gone| gone.memory)))
