@@ -27,10 +27,10 @@ stop_if_failed <- function(json) {
 
 # Repeats a request from node to node under one idempotency key. A raw body is CSV, `streamed()` ones go as they are, and any other becomes JSON.
 # The answer is given to `decode`, which returns NULL if that was cut short.
-request <- function(cluster, method, path, body = NULL, decode = identity) {
+request <- function(cluster, method, path, body = NULL, decode = identity, key = new_key()) {
   headers <- c(
     "Content-Type" = if (is.raw(body) || is.environment(body)) "text/csv" else "application/json",
-    "Idempotency-Key" = new_key()
+    "Idempotency-Key" = key
   )
   if (is.list(body)) body <- charToRaw(to_json(body))
   limit <- ANSWER_SECONDS

@@ -11,7 +11,7 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' @return A function of the parameters, by name or in order (`c(variance, range, smoothness, nugget)` for the Matern
 #'   covariance), or of a matrix or data
 #'   frame with such a point in each row, which the cluster evaluates side by side. It returns `-Inf` outside the
-#'   parameters' domain, at an overflow or `NaN`, and where the matrix is numerically singular, so that a search backs away. With
+#'   parameters' domain on this data, at an overflow or `NaN`, and where the matrix is numerically singular, so that a search backs away. With
 #'   `strict = TRUE` it stops there instead, and says why. A finite log-likelihood that cannot be vouched for is always
 #'   an error, of class `cholla_inaccurate`. With `gradient = TRUE` the result has an attribute `gradient`,
 #'   with a row for each point; [cholla_objective()] hands that to [optim()].
@@ -57,13 +57,14 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
       ))
     })
     value <- function(evaluation) {
-      singular <- identical(evaluation[["error"]]$code, "not_positive_definite")
-      if (singular && !strict) -Inf else naming_own_rows(model, stop_if_failed(evaluation))$loglik
+      error <- evaluation[["error"]]
+      has_none <- identical(error$code, "not_positive_definite") || isTRUE(error$outside_domain)
+      if (has_none && !strict) -Inf else naming_own_rows(model, stop_if_failed(evaluation))$loglik
     }
     run <- function() run_series(cluster, series$path, requests, EVALUATIONS_IN_FLIGHT)
     # A copy of this function, in a file or in another process, may outlive the original and its loan.
     evaluations <- tryCatch(run(), cholla_not_found = function(...) {
-      series <<- lend_series(cluster, model)
+      series <<- lend_again(cluster, model, series)
       run()
     })
     values <- replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))

@@ -3,8 +3,8 @@ LEARNING_SITES <- 20000
 SUBMISSIONS <- 3
 WENT_BACK <- "the cluster was restored or recovered meanwhile, and has lost some of these evaluations; try again"
 
-open_series <- function(cluster, dataset, loan = NULL) {
-  fit <- request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset))
+open_series <- function(cluster, dataset, loan = NULL, key = new_key()) {
+  fit <- request(cluster, "POST", on_loan("/v1/fits", loan), list(dataset = dataset), key = key)
   structure(paste0("/v1/fits/", fit$id, "/evaluations"), learns = fit[["n"]] >= LEARNING_SITES)
 }
 
@@ -16,8 +16,23 @@ lend_series <- function(cluster, model) {
   session$loans[[loan]] <- list(cluster = cluster, process = Sys.getpid(), is_due = FALSE)
   # A finalizer may interrupt another request, so it makes none.
   reg.finalizer(series, function(...) if (!is.null(session$loans[[loan]])) session$loans[[loan]]$is_due <- TRUE)
-  series$path <- open_series(cluster, upload(cluster, model, loan), loan)
+  series$loan <- loan
+  series$path <- open_series(cluster, upload(cluster, model, loan), loan, loan)
   series
+}
+
+# What takes the place of a `series` that the cluster does not have. If a restore has lost it, the same request opens it again, so
+# that all workers stay in one fit. If it has been deleted, that request is refused.
+lend_again <- function(cluster, model, series) {
+  reopen <- function() {
+    series$path <- open_series(cluster, upload(cluster, model, series$loan), series$loan, series$loan)
+    series
+  }
+  anew <- function(...) {
+    end_loan(cluster, series$loan, TRUE)
+    lend_series(cluster, model)
+  }
+  if (is.null(series$loan)) lend_series(cluster, model) else tryCatch(reopen(), cholla_not_found = anew, cholla_conflict = anew)
 }
 
 end_loans <- function() {
@@ -40,6 +55,8 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   flying <- integer()
   # Work that nobody waits for would hold up this series' later evaluations.
   on.exit(for (path in rev(paths[flying])) cancel(cluster, path))
+  # A point learns only from those that were seen to end before it was sent, so that timing changes none of its bits.
+  ended <- NULL
   told <- NULL
   if (progress) {
     # It is not drawn until the work has begun.
@@ -49,7 +66,8 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
   while (length(waiting) || length(flying)) {
     for (index in utils::head(waiting, window - length(flying))) {
       if (isTRUE(attr(series, "learns")) && any(endsWith(paths[flying], "/0"))) break
-      submitted <- request(cluster, "POST", series, requests[[index]])
+      submitted <- request(cluster, "POST", paste0(series, sprintf("?ended=%.0f", as.numeric(ended))), requests[[index]])
+      ended <- c(ended, submitted$seq)[1]
       points[[index]] <- submitted
       path <- sprintf("%s/%.0f", series, submitted$seq)
       # The seq of an evaluation that a restore has lost is given out again.
@@ -65,6 +83,7 @@ run_series <- function(cluster, series, requests, window, progress = FALSE) {
     if (!identical(evaluation$parameters, points[[index]]$parameters)) refuse("unavailable", WENT_BACK)
     if (evaluation$state %in% c("saved", "failed")) {
       flying <- flying[-1]
+      ended <- evaluation$seq + 1
       evaluations[[index]] <- evaluation
       if (isTRUE(evaluation[["error"]]$retryable) && tries[index] < SUBMISSIONS) waiting <- c(index, waiting)
     }

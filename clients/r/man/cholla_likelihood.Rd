@@ -103,7 +103,7 @@ names, and the step between their knots, in the units of the range. Their varian
 A function of the parameters, by name or in order (\code{c(variance, range, smoothness, nugget)} for the Matern
 covariance), or of a matrix or data
 frame with such a point in each row, which the cluster evaluates side by side. It returns \code{-Inf} outside the
-parameters' domain, at an overflow or \code{NaN}, and where the matrix is numerically singular, so that a search backs away. With
+parameters' domain on this data, at an overflow or \code{NaN}, and where the matrix is numerically singular, so that a search backs away. With
 \code{strict = TRUE} it stops there instead, and says why. A finite log-likelihood that cannot be vouched for is always
 an error, of class \code{cholla_inaccurate}. With \code{gradient = TRUE} the result has an attribute \code{gradient},
 with a row for each point; \code{\link[=cholla_objective]{cholla_objective()}} hands that to \code{\link[=optim]{optim()}}.

@@ -391,7 +391,9 @@ fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
 /// Saves a run's answer, or else hands in its [sequel].
 async fn report(node: Arc<Node>, run: RunId, ending: Ending) {
     let Some(run) = assigned(&node, run) else { return };
-    let Some(admitted) = records::attempt(&run.attempt) else { return Box::pin(start_afresh(&node, &run)).await };
+    let Some(admitted) = records::attempt(&run.attempt) else {
+        return Box::pin(start_afresh(&node, &run)).await;
+    };
     let ending = match ending {
         Ending::Verdict(Verdict::Answer(answer)) if !admitted.is_elsewhere() => {
             let Some(neighbours) = neighbours_of(&node, &run, &admitted).await else { return };
@@ -464,7 +466,8 @@ async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<Neighbo
 
 async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64]) {
     // The rates leave first, so that they are in time for the fit's next evaluation.
-    let ((), reported) = tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));
+    let ((), reported) =
+        tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));
     match reported {
         // Nobody else will end the run.
         Err(error @ ledger::Error::TooLong { .. }) => {

@@ -61,7 +61,9 @@ pub fn afresh(
 
 /// The first attempt at a stored `request` without any [extras](Attempt::has_extras). Nothing for a prediction at new sites, which has none.
 pub fn plain_attempt(request: &[u8], census: Census) -> Option<Attempt> {
-    let asked = decode::<Asked>(request).ok().filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
+    let asked = decode::<Asked>(request)
+        .ok()
+        .filter(|it| it.new_sites.is_none() && it.request.predict_at.is_none())?;
     Some(first_attempt(&asked.request, None, census, None).ok()?.0)
 }
 
@@ -208,7 +210,10 @@ pub fn is_too_dear(demand: &Demand, most_seconds: Option<u64>) -> bool {
 /// Whether an attempt on so many `rows` is within a quota. A row of attempts for a gradient shares one.
 pub fn is_affordable(attempt: &Attempt, rows: usize, machine: Machine, most_seconds: Option<u64>) -> bool {
     let each = demand_of(attempt, rows, machine);
-    !is_too_dear(&Demand { work: each.work.saturating_mul(attempt.attempts_in_its_row() as u64), ..each }, most_seconds)
+    !is_too_dear(
+        &Demand { work: each.work.saturating_mul(attempt.attempts_in_its_row() as u64), ..each },
+        most_seconds,
+    )
 }
 
 /// What the cluster can give to the next attempt of a run on so many `rows`.

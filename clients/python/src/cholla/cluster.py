@@ -290,10 +290,12 @@ class Cluster:
         """Asks once, because the user who has just pressed Ctrl-C should not wait out an outage."""
         self._ask_once("POST", f"{path}/cancel", FAREWELL_SECONDS)
 
-    def _ask_once(self, method: str, path: str, seconds: float) -> None:
-        headers = {"Authorization": f"Bearer {self._token}"}
+    def _ask_once(self, method: str, path: str, seconds: float, body: Any = None, key: str | None = None) -> None:
+        """For a request whose failure loses nothing."""
+        headers = {"Authorization": f"Bearer {self._token}"} | ({"Idempotency-Key": key} if key else {})
         with contextlib.suppress(urllib3.exceptions.HTTPError):
-            self._own.pool.request(method, self.urls[self._current] + path, headers=headers, timeout=seconds)
+            text = None if body is None else json.dumps(body)
+            self._own.pool.request(method, self.urls[self._current] + path, headers=headers, body=text, timeout=seconds)
 
     def _exchange(
         self, server: str, method: str, path: str, headers: dict[str, str], body: bytes | Body | None, seconds: float

@@ -248,7 +248,7 @@ class Model:
         with errors.renumbering(self._rows):
             with suppress(errors.NotFound):
                 return work(self._placement)
-            self._placement = self._ticket.place(self.cluster, self._data.csv())
+            self._placement = self._ticket.place(self.cluster, self._data.csv(), self._placement)
             return work(self._placement)
 
     def _raise_if_failed(self, json: Any) -> Any:
@@ -319,7 +319,7 @@ class Model:
 
     def __getstate__(self) -> dict[str, Any]:
         state = {name: value for name, value in self.__dict__.items() if name not in ("_placement", "_table")}
-        return state | ({"_ticket": replace(self._ticket, fit=self._placement.fit)} if "_placement" in vars(self) else {})
+        return state | {"_ticket": self._ticket.to_send(vars(self).get("_placement"))}
 
     def _without_token(self) -> Self:
         """A local cluster's token is kept for worker processes. It is worthless once this session has ended."""
@@ -398,7 +398,7 @@ class Model:
     def loglik(self, parameters: Point) -> float:
         """The log-likelihood at a point, by name or in the order of `covariance.names`, for an optimizer of your own.
 
-        It is minus infinity outside the parameters' domain, at an overflow or NaN, and where the matrix is numerically singular,
+        It is minus infinity outside the values that the parameters can have on this data, at an overflow or NaN, and where the matrix is numerically singular,
         so that a search backs away. `evaluate` raises there instead, and says why. A finite log-likelihood that cannot be
         vouched for raises `Inaccurate`.
         """
@@ -447,7 +447,8 @@ class Model:
         saved = []
         for index, json in zip(inside, evaluations, strict=True):
             with suppress(errors.NotPositiveDefinite):
-                saved.append((index, self._raise_if_failed(json)))
+                if not json.get("error", {}).get("outside_domain"):
+                    saved.append((index, self._raise_if_failed(json)))
         return saved
 
     def fit(

@@ -1,5 +1,6 @@
 """Where a model's data is. A model that was saved or pickled finds itself a cluster when it first needs one."""
 
+import hashlib
 import multiprocessing
 import os
 import sys
@@ -7,7 +8,7 @@ import time
 import uuid
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from weakref import WeakValueDictionary, ref
 
@@ -17,38 +18,45 @@ from .errors import ChollaError, NotFound
 from .series import Series
 
 
-@dataclass(eq=False)
+@dataclass(frozen=True)
+class Opening:
+    """The request that opens a series. Its idempotency `key` gives every process that sends it the same fit."""
+
+    loan: str | None
+    key: str = field(default_factory=lambda: uuid.uuid4().hex)
+
+
 class Placement:
     """A dataset on a cluster. Its `loan` ends some time after the last model has let go of it."""
 
-    cluster: Cluster
-    dataset: str
-    loan: str | None = None
-    # With this idempotency key, workers that were forked before the series was opened get the same fit.
-    _key: str = field(default_factory=lambda: uuid.uuid4().hex)
+    def __init__(self, cluster: Cluster, dataset: str, loan: str | None = None, opening: Opening | None = None) -> None:
+        self.cluster, self.dataset, self.loan = cluster, dataset, loan
+        self._given = self.opening = opening or Opening(loan)
 
     @cached_property
     def series(self) -> Series:
         """A program and its workers share it, since finite differences work only within one fit."""
         try:
-            fit = self.cluster.request("POST", on_loan("/v1/fits", self.loan), {"dataset": self.dataset}, key=self._key)
-        except ChollaError:
-            # A refusal may be final for its key.
-            self._key = uuid.uuid4().hex
-            raise
+            return self._open()
+        except ChollaError as error:
+            # A refusal may be final for its key, and so is the deletion of the fit that the key has opened.
+            if not error.retryable:
+                self.opening = Opening(self.loan)
+            if error.code not in ("not_found", "conflict"):
+                raise
+        return self._open()
+
+    def _open(self) -> Series:
+        fit = self.cluster.request("POST", on_loan("/v1/fits", self.opening.loan), {"dataset": self.dataset}, key=self.opening.key)
+        if fit["state"] != "open":
+            raise NotFound(f"fit {fit['id']} has been cancelled")
         return Series(self.cluster, self.dataset, fit=fit)
 
-    @property
-    def fit(self) -> str | None:
-        """The id of the series' fit, once it has been opened."""
-        return self.series.id if "series" in vars(self) else None
-
-    def join(self, fit: str) -> None:
-        """Continues another process's series, if its `fit` is still open, on the same data."""
-        with suppress(NotFound):
-            found = self.cluster.request("GET", f"/v1/fits/{fit}")
-            if found["dataset"] == self.dataset and found["state"] == "open":
-                self.series = Series(self.cluster, self.dataset, fit=found)
+    def join(self, opening: Opening) -> None:
+        """Continues the series of the process that has this `opening`."""
+        if opening != self._given:
+            self._given = self.opening = opening
+            vars(self).pop("series", None)
 
     def keep(self) -> None:
         """Never ends the loan."""
@@ -61,48 +69,92 @@ class Ticket:
 
     Attributes:
         cluster: The one to try first. Unless it answers, the default is used.
-        fit: That of the placement's series, for a worker process to join.
+        opening: That of the placement's series, for worker processes.
+        program: The one that pickled it.
     """
 
     cluster: Cluster | None
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
-    fit: str | None = None
+    opening: Opening | None = None
+    program: str | None = None
+
+    def to_send(self, placement: Placement | None) -> "Ticket":
+        """The ticket for a pickle of a model that has this `placement`, or has yet to get one."""
+        if placement is None:
+            return replace(self, program=_program())
+        if (loan := _loans.get(placement.opening.loan or "")) and "series" not in vars(placement):
+            loan.unused = placement.opening.key, placement.dataset
+        return replace(self, opening=placement.opening, program=_program())
 
     def redeem(self, csv: Callable[[], Parts]) -> Placement:
         """A worker process gets a new copy of its model with every task, and uploads the data only for the first."""
         global _latest
-        placement = _placements.get(self.key)
+        is_worker, placement = multiprocessing.parent_process() is not None, _placements.get(self.key)
         if placement is None or placement.cluster.stopped:
-            placement = self.place(
-                self.cluster if self.cluster and self.cluster.answers() else default_cluster(), csv()
-            )
-        if self.fit and self.fit != placement.fit and multiprocessing.parent_process():
-            placement.join(self.fit)
+            placement = self.place(self._find_cluster(is_worker), csv())
+        if is_worker:
+            placement.join(self.opening or Opening(self.key, self.key))
         _latest = placement
         return placement
 
-    def place(self, cluster: Cluster, csv: Parts) -> Placement:
+    def _find_cluster(self, is_worker: bool) -> Cluster:
+        """A worker waits out a restart as its parent does. A pickle from another day must not, since its cluster may be gone."""
+        if not self.cluster:
+            return default_cluster()
+        if is_worker and not self.cluster.is_local:
+            if self.program == _program():
+                return self.cluster
+            # It may be a worker on another machine.
+            with suppress(ChollaError):
+                self.cluster.request("GET", "/v1/covariances")
+        return self.cluster if self.cluster.answers() else default_cluster()
+
+    def place(self, cluster: Cluster, csv: Parts, lost: Placement | None = None) -> Placement:
+        """Uploads the data. The series of a `lost` placement is opened as before, so that the workers stay in one fit."""
         _end_loans()
         loan = uuid.uuid4().hex
-        placement = Placement(cluster, cluster.upload(csv, loan, missing="none"), loan)
-        _loans[loan], _placements[self.key] = (cluster, ref(placement)), placement
+        placement = Placement(cluster, cluster.upload(csv, loan, missing="none"), loan, lost.opening if lost else None)
+        _loans[loan], _placements[self.key] = _Loan(cluster, ref(placement)), placement
+        if of_series := _loans.get(placement.opening.loan or ""):
+            of_series.placement = ref(placement)
         return placement
+
+
+@dataclass
+class _Loan:
+    """One that this process is to end.
+
+    Attributes:
+        unused: The key and the dataset of a series that has been offered to workers, and may not have been opened.
+    """
+
+    cluster: Cluster
+    placement: ref[Placement]
+    unused: tuple[str, str] | None = None
+
+
+def _program() -> str:
+    """The same in a program and in the workers that it has started."""
+    return hashlib.sha256(b"cholla" + multiprocessing.current_process().authkey).hexdigest()
 
 
 def _end_loans() -> None:
     """Of the placements that are gone. The garbage collector cannot do this, as it may interrupt another request."""
     deadline = time.monotonic() + FIRST_ANSWER_SECONDS
-    for loan, (cluster, placement) in _loans.copy().items():
-        is_due = placement() is None and time.monotonic() < deadline
-        if is_due and _loans.pop(loan, None) is not None and not cluster.stopped:
-            cluster.end_loan(loan)
+    for name, loan in _loans.copy().items():
+        is_due = loan.placement() is None and time.monotonic() < deadline
+        if is_due and _loans.pop(name, None) is not None and not loan.cluster.stopped:
+            if loan.unused:
+                # Otherwise a late worker could open the fit after its loan has ended, and nobody would delete it.
+                key, dataset = loan.unused
+                loan.cluster._ask_once("POST", on_loan("/v1/fits", name), FIRST_ANSWER_SECONDS, {"dataset": dataset}, key)
+            loan.cluster.end_loan(name)
 
 
 _placements: "WeakValueDictionary[str, Placement]" = WeakValueDictionary()
 # Keeps a worker's placement alive between its tasks.
 _latest: Placement | None = None
-# The loans that this process is to end.
-_loans: "dict[str, tuple[Cluster, ref[Placement]]]" = {}
+_loans: dict[str, _Loan] = {}
 if sys.platform != "win32":
     # After a fork, neither process knows when the other is done with a model.
     os.register_at_fork(before=_loans.clear)

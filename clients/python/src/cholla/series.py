@@ -40,12 +40,15 @@ class Series:
         base = f"/v1/fits/{self.id}/evaluations"
         # The seq of an evaluation that a restore has lost is given out again, here or to another thread.
         submitted: dict[str, Any] = {}
+        # A point learns only from those that were seen to end before it was sent, so that timing changes none of its bits.
+        ended: int | None = None
         with progress_bar(progress, total=len(requests), bar_format=WAITING) as bar:
             try:
                 while waiting or flying:
                     while waiting and len(flying) < (1 if self._awaits_anchor else window):
                         index, tries = waiting.popleft()
-                        evaluation = self._cluster.request("POST", base, requests[index])
+                        evaluation = self._cluster.request("POST", base if ended is None else f"{base}?ended={ended}", requests[index])
+                        ended = evaluation["seq"] if ended is None else ended
                         path = f"{base}/{evaluation['seq']}"
                         if path in submitted:
                             raise Unavailable(WENT_BACK)
@@ -58,7 +61,7 @@ class Series:
                         raise Unavailable(WENT_BACK)
                     if evaluation["state"] in FINAL:
                         flying.popleft()
-                        self._awaits_anchor = False
+                        self._awaits_anchor, ended = False, evaluation["seq"] + 1
                         evaluations[index] = evaluation
                         if "error" in evaluation and evaluation["error"]["retryable"] and tries < SUBMISSIONS:
                             waiting.appendleft((index, tries + 1))

@@ -55,7 +55,8 @@ impl Attempt {
         };
         let offsets = places.iter().map(offsets_of).collect::<Option<_>>()?;
         let (own, places) = (self.needing_gradient(places), places.to_vec());
-        let row = Differences { own, places, offsets: Vec::new(), logliks: Vec::new(), shortenings: 0, ended: 0 };
+        let row =
+            Differences { own, places, offsets: Vec::new(), logliks: Vec::new(), shortenings: 0, ended: 0 };
         Some(row.with_offsets(offsets)?.next_attempt())
     }
 
@@ -216,7 +217,8 @@ mod tests {
     /// The gradient that a row finds. `loglik` takes the change from its point, and gives nothing where that is refused.
     fn gradient(loglik: impl Fn(&[f64]) -> Option<f64>) -> Option<Gradient> {
         let model = Model::matern(POINT[0], POINT[1], POINT[2], POINT[3]);
-        let mut attempt = Attempt::first(Request::at(model), 1000).with_differences(&[0, 1, 2, 3], &[STEP; 4])?;
+        let mut attempt =
+            Attempt::first(Request::at(model), 1000).with_differences(&[0, 1, 2, 3], &[STEP; 4])?;
         let mut answered = Vec::new();
         loop {
             let change = Vec::from_iter(zip(attempt.request.model.values(), POINT).map(|(a, b)| a - b));

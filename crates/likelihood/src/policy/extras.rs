@@ -90,7 +90,8 @@ impl Attempt {
 
     /// Whether it differs from the plain attempt at its request by what its fit has learnt, or is about to learn.
     pub fn leans_on_its_fit(&self) -> bool {
-        self.progress.awaits.is_some() || self.progress.lesson.is_some_and(|it| it.advice.changes_the_attempt())
+        self.progress.awaits.is_some()
+            || self.progress.lesson.is_some_and(|it| it.advice.changes_the_attempt())
     }
 
     /// Whether its fit has taught it to begin by a slower way.

@@ -1,6 +1,6 @@
 //! How an attempt ends.
 
-use covariance::{ScaleError, MAX_STATIONS, MeanError};
+use covariance::{MAX_STATIONS, MeanError, ScaleError};
 use graph::Interval;
 use problem::predictors::Predictors;
 use queries::{Coefficients, Gradient, Prediction};
@@ -215,7 +215,9 @@ pub enum Refusal {
 impl From<MeanError> for Refusal {
     fn from(why: MeanError) -> Self {
         match why {
-            MeanError::NoLogarithm(_) | MeanError::Scale(ScaleError::Extreme) => Self::Domain(why.to_string()),
+            MeanError::NoLogarithm(_) | MeanError::Scale(ScaleError::Extreme) => {
+                Self::Domain(why.to_string())
+            }
             _ => Self::Input(why.to_string()),
         }
     }

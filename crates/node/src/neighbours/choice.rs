@@ -261,7 +261,8 @@ pub mod tests {
     /// With the information of a thousand rows that tell each parameter's logarithm.
     fn saved(it: Earlier) -> Earlier {
         let values = it.point.model.values();
-        let row = |r: usize| Vec::from_iter((0..4).map(|c| if r == c { 500.0 / values[r].powi(2) } else { 0.0 }));
+        let row =
+            |r: usize| Vec::from_iter((0..4).map(|c| if r == c { 500.0 / values[r].powi(2) } else { 0.0 }));
         let (parameters, information) = (it.places().to_vec(), (0..4).map(row).collect());
         let gradient = Gradient { parameters, information, ..Default::default() };
         Earlier { gradient: Known::Saved(Some(gradient).filter(|it| !it.parameters.is_empty())), ..it }

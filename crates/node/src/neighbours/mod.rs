@@ -73,7 +73,9 @@ impl Neighbours {
     pub fn smooth(&self, answer: &[u8]) -> Option<Bytes> {
         let make = || {
             let read = || Some(Answered { point: self.point.clone(), saved: Saved::read(answer).ok()? });
-            let Some(Tie { base, source, .. }) = &self.tie else { return Some(records::encode(&read()?.alone())) };
+            let Some(Tie { base, source, .. }) = &self.tie else {
+                return Some(records::encode(&read()?.alone()));
+            };
             let own = read()?;
             let source = source.map_or(&own, |seq| &self.answers[&seq]);
             Some(records::encode(&read()?.smoothed(*base, &self.answers[base], source)))
@@ -84,7 +86,11 @@ impl Neighbours {
 }
 
 /// The neighbours of a `request` that has this `seq`. Nothing if it is of a kind that has none.
-pub async fn of(requests: Requests<'_>, request: &[u8], seq: u64) -> Result<Option<Neighbours>, ledger::Error> {
+pub async fn of(
+    requests: Requests<'_>,
+    request: &[u8],
+    seq: u64,
+) -> Result<Option<Neighbours>, ledger::Error> {
     let Some(point) = records::decode(request).ok().and_then(|it| Point::new(&it)) else { return Ok(None) };
     let recent = requests.before(seq).await?;
     // The outcomes of earlier points are read only if their requests show that it may have a tie.
@@ -129,7 +135,9 @@ pub async fn foreseen(
     (fit, machine): (&ledger::Fit, Machine),
     submission: Submission,
 ) -> Result<Submission, ledger::Error> {
-    let Some(neighbours) = of(requests, &submission.request, fit.submitted).await? else { return Ok(submission) };
+    let Some(neighbours) = of(requests, &submission.request, fit.submitted).await? else {
+        return Ok(submission);
+    };
     let smoothing = if neighbours.is_alone { Smoothing::NotIfAt(fit.submitted) } else { Smoothing::Perhaps };
     let attempt = records::attempt(&submission.attempt).expect("this build has just stored it");
     let (mut attempt, mut demand) = (attempt.with_smoothing(smoothing), submission.demand);

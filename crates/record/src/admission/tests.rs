@@ -306,6 +306,20 @@ fn three_nodes_or_more_accept_only_what_they_could_hold_without_the_largest() {
 }
 
 #[test]
+fn a_raised_demand_that_the_members_cannot_hold_starts_with_no_memory() {
+    let mut raised = queue(1, 1, 14 * GIB, 4);
+    (raised.jobs[0].demand.is_raised, raised.jobs[0].forced) = (true, Some(4));
+    let awaited = Absent { members: vec![Gone { memory: 4 * GIB, since: 0 }; 3], now: 1 };
+    for absent in [Absent::default(), awaited] {
+        let decisions = admit(nodes(4), &absent, vec![raised.clone()], &Cuts::new());
+        assert!(
+            matches!(&decisions[..], [Decision::Start { memory: 0, gang, .. }] if gang.len() == 1),
+            "{decisions:?}"
+        );
+    }
+}
+
+#[test]
 fn a_gang_that_would_need_nodes_too_small_for_it_is_narrowed() {
     let mut cluster = nodes(8);
     cluster.iter_mut().for_each(|node| node.memory = if node.peer.id < 3 { 2 * GIB } else { 8 * GIB });
