@@ -76,3 +76,8 @@ def test_a_flag_that_the_data_leave_in_doubt_gets_a_warning(cluster, scene, seed
     """These wrong flags are truly over their limit. Two are drifts, and one stands in for two smaller faults."""
     found = totals(cluster, "sensors", scene, [seed])
     assert found["warned"] == 1 and found["and_no_warning"] == 0, found
+
+
+def test_two_sensors_of_fourteen_that_inflate_the_fit_are_found(cluster):
+    found = totals(cluster, "sensors", "2_of_14_by_100_fitted", range(7000, 7020))
+    assert found["faulty_missed"] == found["and_no_warning"] == 0, found

@@ -7,6 +7,9 @@ use tile::{Dense, Original, PANEL};
 
 use super::predictors::Predictors;
 
+/// The weights of a site with a standard deviation below this are far above what a solve drops.
+const VERY_NOISY: f64 = 1e20;
+
 /// A group of targets.
 #[derive(Clone, Copy)]
 pub(super) struct Group<'a> {
@@ -58,19 +61,29 @@ impl<'a> Regression<'a> {
         let deviations = Vec::from_iter((0..count).map(|c| factor.get(c, c).sqrt()));
         factor.cholesky().ok()?;
         let factor = Original::from(factor);
+        // A solve drops tiny numbers, as the weights of a very noisy site are. So its unit vector is scaled up, and they back.
+        let mut gains = vec![1.0; targets];
         let mut weights = match group.new_sites {
             Some(new_sites) => predictors.with(covariance, (new_sites, group.part)),
             None => {
                 let mut units = Dense::zeros(targets, count);
                 for (target, site) in group.part.range().enumerate() {
-                    units.set(target, predictors.of_station(predictors.stations.of_site(site)), 1.0);
+                    let own = predictors.of_station(predictors.stations.of_site(site));
+                    if deviations[own] > VERY_NOISY {
+                        gains[target] = libm::scalbn(1.0, libm::ilogb(deviations[own]));
+                    }
+                    units.set(target, own, gains[target]);
                 }
                 units
             }
         };
         weights.solve_transposed(factor.whole());
-        let explained = row_sums(&weights, |_, entry| entry * entry);
+        let mut explained = row_sums(&weights, |_, entry| entry * entry);
         weights.solve(factor.whole());
+        for (target, &gain) in gains.iter().enumerate().filter(|it| *it.1 > 1.0) {
+            explained[target] /= gain * gain;
+            (0..count).for_each(|c| weights.set(target, c, weights.get(target, c) / gain));
+        }
         let absolute = row_sums(&weights, |_, entry| entry.abs());
         let (lengths, norms) = (predictors.squared_lengths(), predictors.node_norms());
         let squares = row_sums(&weights, |c, entry| entry * entry * lengths[c]);
