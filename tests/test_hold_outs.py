@@ -45,3 +45,11 @@ def test_a_wild_value_that_moves_more_sites_than_are_held_out_is_announced(clust
     table.loc[0, "value"] = 1e12
     warnings, _ = left_out(cluster, table, SCENES["range"].truth, leave_sites_out=True, **options)
     assert "may have moved the predictions" in warnings[0]
+
+
+def test_a_site_that_is_not_reached_has_no_prediction_and_is_counted(cluster):
+    table, options = drawn(np.random.default_rng(0), Scene(SCENES["range"].truth, "", {}, 230))
+    table.loc[229, "value"] = 1e12
+    warnings, found = left_out(cluster, table, SCENES["range"].truth, leave_sites_out=True, **options)
+    lacking = np.isinf(found["variance"]).sum()
+    assert lacking == 30 and warnings[1].startswith("30 sites have no prediction") and abs(found["mean"][229]) < 5

@@ -15,7 +15,8 @@ And a variance that only a few knots, levels or rows show was taken as known, th
 - Each such variance gives degrees of freedom by Satterthwaite's rule, from the design alone: the patches of a slope's surface, the levels, or the rows of a kind.
 - A fit with `local` gets no p-values, as the manual says. A second pollutant's rows are weighed in their own unit, and a scale's parameters are moved by their standard errors, not in proportion.
 
-The constants are chosen and then measured, not derived. A slope's coefficient on few knots has one degree of freedom, which is cautious: none of 120 datasets rejects.
+The constants are chosen and then measured, not derived. A slope's coefficient on few knots has one degree of freedom, which is cautious: none of 120 datasets rejects. The case of unequal nuggets now rejects 4 of 90.
+`tests/calibration.py terms` has nine designs, with 60 datasets each. They reject 0 to 4 times, and withhold the p-value in up to 43, where the term is too smooth for the data.
 
 **Cost.** One more fit for some summaries. Without a cluster, the field is taken to be weak.
 

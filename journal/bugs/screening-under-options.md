@@ -16,9 +16,10 @@ The modes are now the eigenvectors of all the terms together, each weighed by ho
 The variance is still that of eight near sensors. The exact one would take a round for each sensor, or a further vector for each. Whatever is flagged is measured exactly, as before.
 
 **Measured** by `tests/calibration.py screenings`, on 20 networks of each of six models: 1 of 94,128 sound rows was flagged, and no stretch. Of 240 faults of 12 exact standard errors, 3 were missed. No flag changed when the rows were shuffled.
+Two of those misses are neighbours that were off in the same direction. There the wrong side of a step was flagged, 11 rows, in silence.
 
 **Faults that a fit absorbs (K13).** Among a dozen sensors, the median square of the levels scatters so much that its margin nearly tripled it. Where the levels vary less than the model says, we now take the mean square of the usual ones, with a smaller margin.
-Two of 14 sensors that are 60 and 100 too high were missed in 24 and 6 networks of 30, and now are in 11 and 0. None of 30 sound networks is flagged. Jumps of a whole network, faults near the limit and searches that do not settle are as they were.
+Two of 14 sensors that are 60 and 100 too high were missed in 24 and 6 networks of 30, and now are in 11 and 0. No sensor is flagged in 30 sound networks with fitted parameters, nor in 900 of 12 to 20 sensors with the true ones. Jumps of a whole network, faults near the limit and searches that do not settle are as they were.
 
 **Cost.** A smoother has five terms in place of four. A sensor's rows without times are no longer tested as stretches. A screening on tight nodes may be refused where it used to answer.
 

@@ -10,12 +10,13 @@ use crate::loose::unresolved;
 use crate::{MAX_NEW_SITES, Prediction};
 
 /// A few millionths of a site's own values can leak into its regressions. That matters from so many standard errors on.
-const GROSS: f64 = 1e4;
+pub(crate) const GROSS: f64 = 1e4;
 /// The predictions go through the ledger, which has room for so many.
 pub(crate) const MOST_KEPT: usize = 40_000;
 /// The hold-outs of one request go through about so many rows in all. But there may be at least and at most so many of them.
 const MOST_WORK: (usize, [usize; 2]) = (2_000_000, [4, 200]);
-/// The same if some sites have [cancelled](Prediction::cancelled), and so have no prediction without one.
+/// The same if some sites have [cancelled](Prediction::cancelled), and so have no prediction without one. That is not worth it
+/// beside wild values, since those spoil the scores anyway.
 const MOST_FOR_CANCELLED: (usize, [usize; 2]) = (20_000_000, [16, 2_000]);
 /// A hold-out is refused if the other rows do not determine the mean. After so many, the rest are taken to be alike.
 const MOST_REFUSALS: usize = 8;
@@ -61,7 +62,7 @@ impl LeftOut<'_> {
             }
             Self::Sites { rows, may_leak } => {
                 let doubt = |row: usize| match all.variance[row] {
-                    f64::INFINITY => f64::MAX,
+                    f64::INFINITY => f64::MAX / 2.0 / all.mean.len() as f64,
                     variance if may_leak => (value(row) - all.mean[row]).abs() / variance.sqrt(),
                     _ => 0.0,
                 };
@@ -72,9 +73,9 @@ impl LeftOut<'_> {
                     *worst = worst.max(doubt(row));
                     rows.push(row as u32);
                 }
-                all.cancelled
-                    .iter()
-                    .for_each(|&row| sites[numbers.of_row[row as usize] as usize].0 = f64::INFINITY);
+                for (&row, nth) in all.cancelled.iter().zip(1_u32..) {
+                    sites[numbers.of_row[row as usize] as usize].0 = f64::MAX / f64::from(nth);
+                }
                 let doubtful = sites.into_iter().filter(|it| it.0 > GROSS);
                 doubtful.sorted_by(|a, b| b.0.total_cmp(&a.0)).map(|it| it.1).collect()
             }
@@ -139,25 +140,27 @@ impl Replacements {
         all.warnings.extend(self.found.iter().flat_map(|it| &it.1.warnings).next().cloned());
         let replaced = self.found.iter().flat_map(|it| &it.0).sorted().collect_vec();
         doubtful.retain(|rows| rows.iter().any(|row| replaced.binary_search(&row).is_err()));
+        let withheld = all.cancelled.iter().filter(|&&row| all.variance[row as usize].is_infinite()).count();
         let has_leaked = |rows: &Vec<u32>| rows.iter().all(|&row| all.variance[row as usize].is_finite());
+        let is_wild = doubtful.iter().any(has_leaked) || all.has_wild_values && withheld > 0;
         let warning = match left_out {
             LeftOut::Rows(design) => unresolved(doubtful.len(), all.mean.len(), design.is_some()),
-            LeftOut::Sites { .. } => doubtful.iter().any(has_leaked).then(|| {
+            LeftOut::Sites { .. } => is_wild.then(|| {
                 "a value is so far from the other sites' that rounding may have moved the predictions; drop it and validate again".into()
             }),
         };
-        let withheld = all.cancelled.iter().filter(|&&row| all.variance[row as usize].is_infinite()).count();
         all.warnings.extend(warning.into_iter().chain((withheld > 0).then(|| {
             format!(
-                "{withheld} sites have no prediction and are not scored: each says too much of the mean or the effects to be \
-                 taken out of the whole, and could not be predicted afresh; hold out the sites in folds"
+                "{withheld} sites have no prediction and are not scored: too much cancels as each is left out, and \
+                 there was no room or time to predict them afresh; hold out the sites in folds"
             )
         })));
         None
     }
 
     fn plan(doubtful: &[Vec<u32>], all: &Prediction) -> Option<Self> {
-        let (work, [fewest, most]) = if all.cancelled.is_empty() { MOST_WORK } else { MOST_FOR_CANCELLED };
+        let (work, [fewest, most]) =
+            if all.cancelled.is_empty() || all.has_wild_values { MOST_WORK } else { MOST_FOR_CANCELLED };
         let (mut wanted, mut room) = (Vec::new(), MOST_KEPT);
         for dropped in doubtful.iter().take((work / all.mean.len()).clamp(fewest, most)) {
             let Some(left) = room.checked_sub(dropped.len()) else { continue };

@@ -50,8 +50,11 @@ pub struct Prediction {
     pub sites_repeat: bool,
     /// If whole sites were left out, the two bounds are zero and mean nothing.
     pub is_unbounded: bool,
-    /// A row of each whole site that is given no prediction, since too much cancelled as it was left out.
+    /// A row of each whole site that is given no prediction, since too much cancelled as it was left out. Those whose values
+    /// are farthest from their fit come first.
     pub cancelled: Vec<u32>,
+    /// If whole sites were left out: whether some values are [grossly](crate::hold_out::GROSS) off, which can spoil every site.
+    pub has_wild_values: bool,
 }
 
 impl Prediction {

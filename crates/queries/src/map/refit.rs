@@ -14,6 +14,7 @@ use super::cancellation::{Errors, Lengths, Lost};
 use super::whole_sites::{Kriged, PROBES, WholeSites};
 use super::{Mapping, lone};
 use crate::Prediction;
+use crate::hold_out::GROSS;
 use crate::loose::TOLERANCE;
 
 /// The other sites do not determine a coefficient if they leave less than this share of its term's square.
@@ -63,15 +64,19 @@ pub(super) fn prediction(
         mean: (0..rows).map(|row| mapping.value(row)[0]).collect(),
         variance: vec![f64::INFINITY; rows],
         is_unbounded: true,
+        has_wild_values: checked.residual.quadratic.hi > GROSS * GROSS + 2.0 * rows as f64,
         ..Prediction::default()
     };
+    let mut cancelled = Vec::new();
     for stations in sites.each() {
         geometry::checkpoint();
         let rows = refit.rows(stations);
         if refit.is_determined_without(&rows) && refit.predict(stations, &rows, &mut all).is_none() {
-            all.cancelled.push(rows[0].0);
+            let sizes = rows.iter().map(|it| refit.entry(0, it.0).abs());
+            cancelled.push((sizes.fold(0.0, f64::max), rows[0].0));
         }
     }
+    all.cancelled = cancelled.into_iter().sorted_by(|a, b| b.0.total_cmp(&a.0)).map(|it| it.1).collect();
     let is_loose = |&(row, station): &(u32, u32)| {
         let unit = setup.unit() * setup.design.scale_of(row as usize);
         refit.kriged(station).excess * unit.powi(2) > TOLERANCE * all.variance[row as usize]
