@@ -180,14 +180,12 @@ fn priors(matrix: &Matrix) -> Wide {
     priors
 }
 
-/// `exp(-lag)`, from that in double and its logarithm.
+/// `exp(-lag)`.
 fn correlation(lag: Twofold) -> Twofold {
     if lag.hi > LONGEST_LAG {
         return Twofold::ZERO;
     }
-    let near = Twofold::from(libm::exp(-lag.hi));
-    let rest = -lag - near.ln();
-    near * (rest + rest.hi * rest.hi / 2.0 + 1.0)
+    (-lag).exp()
 }
 
 /// Replaces each entry of a panel, given its row and its lane.

@@ -78,6 +78,13 @@ impl Twofold {
         });
         Self::LN_2 * f64::from(doublings) + ratio * series
     }
+
+    /// The exponential of a number between -600 and 600, to within 1.1e-27 of itself (Lemma 53a).
+    pub fn exp(self) -> Self {
+        let near = Self::from(libm::exp(self.hi));
+        let rest = self - near.ln();
+        near * (rest + rest.hi * rest.hi / 2.0 + 1.0)
+    }
 }
 
 impl From<f64> for Twofold {
