@@ -74,8 +74,15 @@ async fn prepare_within(
             }
         }
     };
-    if let Some(verdict) = attempt.unsuited_to(&lease.problem) {
-        return Ok(Err(verdict.into()));
+    if subscription.is_some() && lease.problem.stations().is_some() {
+        // Counting their knots waits for the other members, so it needs a thread that may block.
+        let (problem, attempt) = (lease.problem.clone(), attempt.clone());
+        let judge = move || geometry::stored::reading(|| attempt.unsuited_to(&problem));
+        let judged = AssertUnwindSafe(node.datasets.scan_within(&mut allotment, judge)).catch_unwind().await;
+        let judged = judged.unwrap_or_else(|_| Ok(Ok(Some(Verdict::Refused(crashed())))))?;
+        if let Some(verdict) = judged.map_err(|error| api::Error::new(api::Code::Unavailable, error))? {
+            return Ok(Err(verdict.into()));
+        }
     }
     if let Some(id) = run.sites {
         let sites =

@@ -133,11 +133,12 @@ impl Attempt {
             let problem = localized.as_ref().map_or(problem, |it| &it.problem);
             super::repeats::refuse(self.placed(problem)?.as_deref().unwrap_or(problem), &self.request.model)?;
         }
-        let Request { model, marks, predict, .. } = &self.request;
+        let Request { model, marks, predict, places, .. } = &self.request;
         if model.has_indicators() {
             let levels = model.effect_variance().map(|_| problem.count_levels(marks)).transpose()?;
             // A station has one level, so if they are as many, each level has one station. New sites may need its indicator.
-            let most = if predict.is_some() { MAX_LEVELS } else { FEW_LEVELS };
+            let has_new_sites = predict.is_some() || matches!(places, Places::Stored { .. });
+            let most = if has_new_sites { MAX_LEVELS } else { FEW_LEVELS };
             next.size.joins_effects =
                 levels == next.size.stations && levels > Some(most) && !model.has_scale();
             next.size.levels = problem.count_effects(marks, levels.is_some() && !next.size.joins_effects)?;
