@@ -14,9 +14,16 @@ NEARLY_SINGULAR |= {"kinds": [0], "noise": [0], "bivariate": [0]}
 # A rough covariate, then smooth ones, then a rough one again: their Gram matrix is nearly singular too.
 MIXED_TERMS = {"terms": ["w x y h", "w x h", "w smooth h"], "trend": [-2, 2], "log": [0], "scale": [0], "slopes": [0]}
 SMALL = {"rows": [6, 9, 12, 16]}
+IN_DOUBLE_DOUBLE = NEARLY_SINGULAR | {"rows": [9, 12], "nugget": [-16, -13], "contrast": [0, 1]}
 CLIMBS = {
     "quadratic under mixed terms": ("quadratic", NEARLY_SINGULAR | MIXED_TERMS),
     "coefficients under mixed terms": ("coefficients", NEARLY_SINGULAR | MIXED_TERMS),
+    "gradient under a trend": ("gradient", IN_DOUBLE_DOUBLE | {"trend": [6, 9], "scale": [0], "log": [0]}),
+    "gradient of logarithms": ("gradient", IN_DOUBLE_DOUBLE | {"unit": [-3, -1], "scale": [0], "log": [1]}),
+    "gradient with a scale": ("gradient", IN_DOUBLE_DOUBLE | {"scale": [1], "noise": [0, 1], "derivatives": [5]}),
+    "gradient with slopes": ("gradient", IN_DOUBLE_DOUBLE | {"slopes": [1], "derivatives": [5]}),
+    "gradient with kinds": ("gradient", IN_DOUBLE_DOUBLE | {"kinds": [1], "derivatives": [5]}),
+    "gradient": ("gradient", SMALL),
     "loglik": ("loglik", SMALL),
     "mean": ("mean", SMALL),
     "variance": ("variance", SMALL),

@@ -10,7 +10,8 @@ The residual was taken off that basis in one pass, and each later direction put 
 **Fix.** The lemma now assumes nothing of how the combinations were found. Their products are measured in double-double, and added to `k` and `h`. `check/src/least_squares.rs` repeats each pass of Gram-Schmidt until they stop falling.
 
 - The measured `b'Gb - 1` of each direction goes into the determinant. It used to be charged instead, which is why shares of 0.9998 were common.
-- The same mistake was in Lemma 19(a): the sums of the forms in double-double were charged on a combination's 1-norm, though their rounding does not cancel. They now have a term of their own. It was never seen to matter.
+- The same mistake was in Lemma 19(a): the sums of the forms in double-double were charged on a combination's 1-norm, though their rounding does not cancel. They now have a term of their own.
+  So it was with the sums `c'x` of a prediction, in Lemmas 20 and 21. Neither was ever seen to matter.
 
 **Cost.** With a zero mean nothing changes, and with a constant one a few dozen operations in double-double do. Fewer problems are refused, since the count was far too large where it was not too small. On the same drawn problems:
 

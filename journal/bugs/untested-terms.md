@@ -9,9 +9,12 @@ It covers all 17 terms, and requires that they add up to the bound.
 
 It also plants faults in the far field of 65,000 sites, where the [narrower witness](../decisions/narrower-bounds.md#the-witness-and-lemma-34) applies. A run of panels that was off by 1e-6 moved the answer by 1.5e-11, under a bound of 2.9e-9. Those off by 1e-5 and 1e-3 were stopped.
 
+The same file now has real runs of the filter, double-double, a second pass, known noise, merged rows and a scale. And `crates/check/src/charges.rs` makes each part of a term the only large one, and holds it against its formula.
+That covers Lemmas 16, 19(a), 20, 21, 25 and 26, and the parts of Lemma 22 that the check supplies.
+
 **Not done.**
 
-- A term that has several parts can still lose one that shares its sums with another. The filter, double-double, a second pass, known noise and the bounds on gradients and predictions have no such test.
+- No such test has the sum of a gradient's terms in `queries` (Lemmas 22 and 70), the single terms of Lemma 71, or the filter's own kriging. Only the climbing search holds those, against exact values.
 - Erasing `modes.forms.witness` or `far_field.witness` lowered no term in these small runs. Larger ones should show whether they do.
 
 ## Lemma 33

@@ -29,7 +29,7 @@ each row is kriged from 16 neighbours under a power variogram, which is chosen f
 - The mean is fitted to the kriging errors. With least squares, the distance to a city's centre got too large a coefficient, its own roughness went into the residuals, and NO2 scored 19.3.
 - The variogram's power is 0.5 or 1. The likelihood would often choose 1.5, but that gives close pairs too small a variance: NO2 scored 18.5.
 - Each average has three rows of the usual roughness in it. One and eight scored within 0.2% of that.
-- Rows are pooled in cubes of half the width, so that the cost does not depend on the width.
+- Rows are pooled within about half the width, so that the cost does not depend on the width. The pools were cubes at first, [which made the term depend on the origin](../bugs/local-term-of-the-file.md).
 - It is not a survey: the term at a row needs its neighbours' neighbours, at any distance. So a `local` model does not run on the stored form, and each node finds the term once for a dataset.
 
 ## What was measured

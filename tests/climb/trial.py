@@ -31,6 +31,8 @@ def tried(cluster, genes, aim):
     seen = of_loglik(answer, problem.exact) if "loglik" in answer else {}
     if answer.get("gradient_error_bound"):
         seen["gradient"] = of_gradient(answer, problem.exact)
+    elif "information" in answer:
+        seen["gradient"] = of_missing_derivatives(answer, problem)
     if "prediction" in answer and np.isfinite(answer["prediction"]["variance"]).all():
         seen |= of_prediction(answer["prediction"], *exact, problem.point["variance"])
     by = " ".join(str(answer["report"].get(name)) for name in ("method", "attempts"))
@@ -93,6 +95,12 @@ def of_gradient(answer, exact):
     errors = exactly([answer["gradient"][name] for name in names]) - [exact.derivative(name) for name in names]
     whitened = solved(cholesky(information), errors)
     return float((whitened @ whitened).sqrt()) / answer["gradient_error_bound"]
+
+
+def of_missing_derivatives(answer, problem):
+    """A derivative that came out as nothing leaves no bound. Its parameter must then hardly matter."""
+    missing = [name for name, row in answer["information"].items() if not row[name]]
+    return max((abs(float(problem.exact.derivative(name)) * problem.point[name]) / 1e-6 for name in missing), default=0)
 
 
 def of_prediction(prediction, means, variances, sill):

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tile::{Cast, Dense, Original, PANEL};
 
-use super::{Checked, Defects, Direction, Probes, ROUNDOFF, accumulate};
+use super::{Checked, Defects, Direction, Probes, ROUNDOFF, Recombination, accumulate};
 
 /// A symmetric matrix `D` that sums are taken of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub struct DerivativeSums {
     /// A form of `Y' Q Y - X' Y`, where `Y = A X`, for the matrix `A` that is inverted by tiles. It would be zero if
     /// `Q` were exact.
     inverse_defect: Vec<f64>,
-    /// For each of the data's vectors. Interpolation moves `x' D y` by at most the root of the product of two of these.
+    /// For each of the data's vectors as they were multiplied. Interpolation moves `x' D y` by at most the root of the product of two of these.
     interpolated: Vec<f64>,
     /// Some sites, each with its row of `Sigma X`. The data's vectors stand there themselves.
     pub landmarks: Vec<(u32, Vec<f64>)>,
@@ -130,6 +130,7 @@ impl DerivativeSums {
         terms: impl Iterator<Item = Term>,
         [rough, fine]: [Forms; 2],
         [vectors, data]: [usize; 2],
+        recombination: &Recombination,
     ) -> Self {
         let mut sums = Self { interpolated: fine.errors[..data].to_vec(), ..Self::default() };
         for (term, rough, fine) in itertools::izip!(terms, rough.forms, fine.forms) {
@@ -137,17 +138,15 @@ impl DerivativeSums {
                 let Form { matrix, squares } = if a < data && b < data { &fine } else { &rough };
                 matrix[a * squares[0].len() + b]
             };
-            sums.forms.insert(term, itertools::iproduct!(0..vectors, 0..vectors).map(entry).collect());
-            sums.lengths.insert(term, fine.squares.map(|squares| squares[..data].to_vec()));
+            let mut form = itertools::iproduct!(0..vectors, 0..vectors).map(entry).collect_vec();
+            form.chunks_mut(vectors).for_each(|row| recombination.undo(row));
+            recombination.undo_columns(&mut form, vectors);
+            sums.forms.insert(term, form);
+            let mut lengths = fine.squares.map(|squares| squares[..data].to_vec());
+            lengths.iter_mut().for_each(|squares| recombination.undo_squares(squares));
+            sums.lengths.insert(term, lengths);
         }
         sums
-    }
-
-    /// The most by which interpolation has moved `x' D x / 2`, for a direction of the data and any derivative.
-    pub fn interpolation_error(&self, along: &Direction) -> f64 {
-        let terms =
-            along.weights.iter().zip(&self.interpolated).map(|(weight, square)| weight.abs() * square.sqrt());
-        terms.sum::<f64>().powi(2) / 2.0
     }
 
     /// How many vectors all the forms have. One that is dear may leave out the last probes.
@@ -173,9 +172,16 @@ impl DerivativeSums {
 }
 
 impl Checked {
+    /// The most by which interpolation has moved `x' D x / 2`, for a direction of the data and any derivative.
+    pub fn interpolation_in_derivatives(&self, sums: &DerivativeSums, along: &Direction) -> f64 {
+        let terms = self.defects.multiplied(along).into_iter().zip(&sums.interpolated);
+        terms.map(|(weight, square)| weight.abs() * square.sqrt()).sum::<f64>().powi(2) / 2.0
+    }
+
     /// A bound on `|inv(U) (x - inv(Sigma) v)|`, for a direction of the data (Lemma 22).
     pub fn solution_error(&self, along: &Direction) -> f64 {
-        (along.residual + along.z_error) / (1.0 - self.defects.norm) + self.mean_error()
+        let residual = along.residual + along.z_error + self.defects.whitened_data_error(along);
+        residual / (1.0 - self.defects.norm) + self.mean_error()
     }
 
     /// The part of that which comes from the errors of the mean's coefficients and of its basis.

@@ -10,7 +10,7 @@ use tile::Twofold;
 
 use super::{Direction, ROUNDOFF};
 
-/// A smaller variance is raised to this, so that the ridge is finite. The bound allows for that.
+/// A variance that adds less than this to every row is raised, so that the ridge is finite. The bound allows for that.
 const LEAST_VARIANCE: f64 = 1e-50;
 /// More pools would tighten a bound that counts only by its square.
 const POOLS: usize = 12;
@@ -24,16 +24,24 @@ pub struct Effects {
     pub blocks: Blocks,
     /// Of each block, as the model has them.
     pub variances: [f64; BLOCKS],
+    /// The size of each block's largest loading, which has the units of its column.
+    pub loadings: [f64; BLOCKS],
 }
 
 impl Effects {
     /// Those of a model that has none.
-    pub const NONE: Self = Self { levels: 0, blocks: Blocks([0; BLOCKS]), variances: [0.0; BLOCKS] };
+    pub const NONE: Self =
+        Self { levels: 0, blocks: Blocks([0; BLOCKS]), variances: [0.0; BLOCKS], loadings: [0.0; BLOCKS] };
 
     /// The noise of each prior row in turn.
     pub fn prior_noises(&self) -> impl Iterator<Item = f64> + Clone + use<> {
-        let each = self.blocks.0.into_iter().zip(self.variances);
-        each.flat_map(|(count, variance)| std::iter::repeat_n(variance.max(LEAST_VARIANCE), count))
+        let effects = *self;
+        self.blocks.each().map(move |block| effects.variances[block].max(effects.least_variance(block)))
+    }
+
+    /// `t_0` of Lemma 30.
+    fn least_variance(&self, block: usize) -> f64 {
+        LEAST_VARIANCE / self.loadings[block].max(1.0).powi(2)
     }
 
     /// The places of the indicators' squares in a Gram matrix of the data's vectors.
@@ -42,11 +50,11 @@ impl Effects {
         (1..=self.levels).map(move |level| level * step)
     }
 
-    /// `tr Z' inv(Sigma) Z` over the blocks whose variance is raised, from a Gram matrix that has no ridge yet.
-    pub(super) fn precision(&self, gram: &[Twofold]) -> f64 {
-        let raised =
-            self.diagonal(gram).zip(self.blocks.each()).filter(|it| self.variances[it.1] < LEAST_VARIANCE);
-        raised.map(|(at, _)| gram[at].hi.abs()).sum()
+    /// `t_0 tr Z' inv(Sigma) Z` over the blocks whose variance is raised, from a Gram matrix that has no ridge yet.
+    pub(super) fn raised(&self, gram: &[Twofold]) -> f64 {
+        let each = self.diagonal(gram).zip(self.blocks.each());
+        let raised = each.filter(|&(_, block)| self.variances[block] < self.least_variance(block));
+        raised.map(|(at, block)| self.least_variance(block) * gram[at].hi.abs()).sum()
     }
 
     /// Adds the prior rows to the Gram matrix of the data's vectors.
@@ -66,8 +74,8 @@ impl Effects {
     }
 
     /// What they add to the log-determinant, from their directions in the `basis`. With it comes a bound on what rounding and the
-    /// least variance do to the deviance, for data with this [`precision`](Self::precision) and this `quadratic` form.
-    pub(super) fn logdet(&self, basis: &[Direction], precision: f64, quadratic: f64) -> (Twofold, f64) {
+    /// least variance do to the deviance, given what is [`raised`](Self::raised) and the `quadratic` form.
+    pub(super) fn logdet(&self, basis: &[Direction], raised: f64, quadratic: f64) -> (Twofold, f64) {
         // The basis is triangular, so its diagonal has the determinant. Each direction is of length 1 only to rounding (Lemma 18).
         let pivots = basis
             .iter()
@@ -75,7 +83,7 @@ impl Effects {
             .zip(self.prior_noises())
             .map(|((along, level), noise)| libm::log(noise / along.weights[level].powi(2)));
         let sizes: f64 = pivots.clone().map(|pivot| 1.0 + pivot.abs()).sum();
-        let raised = 2.0 * LEAST_VARIANCE * precision * (1.0 + quadratic.abs());
+        let raised = 2.0 * raised * (1.0 + quadratic.abs());
         (pivots.chain(basis.iter().map(Direction::surplus)).sum(), 4.0 * ROUNDOFF * sizes + raised)
     }
 }

@@ -9,7 +9,7 @@ use tile::{Strided, add_matrix_product, dot};
 
 use super::direction::Direction;
 use super::sampled::EntryRounding;
-use super::{Grams, PROBES, Sensitivity, Setting, accumulate};
+use super::{Grams, PROBES, Recombination, Sensitivity, Setting, accumulate};
 
 /// Counts of probes, each with its margin of Lemma 3: `|UU'|` is at most that many times the root mean square of `Ug . Uh`,
 /// except with a chance of `exp(-38)`. Further probes are not used.
@@ -23,7 +23,7 @@ const GROUP: usize = 1_024;
 /// The rough operator's own error in a form is seldom above this many times the root of the sum of its terms' squares.
 const SCATTER: f64 = 4.0;
 
-/// Sums over regions. A list has a number for each of the data's vectors, unless it says otherwise.
+/// Sums over regions. A list has a number for each of the data's vectors as they were multiplied, unless it says otherwise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FarFieldSums {
     /// The proved errors of the rough operator and of the fine one.
@@ -47,6 +47,8 @@ pub struct FarFieldSums {
     skews: Vec<f64>,
     /// `Ug . Uh`, for pairs of the [`OVERLAPPING`] probes.
     overlaps: Vec<f64>,
+    /// What was multiplied in place of the data's vectors.
+    recombination: Recombination,
 }
 
 impl FarFieldSums {
@@ -55,7 +57,7 @@ impl FarFieldSums {
     /// data's vectors. Each site comes with its noise, if that is large, and with its [own variance](farfield::Tree::own_variances).
     pub fn measure(
         (rough, fine): (&Product, Errors),
-        probes: usize,
+        (probes, recombination): (usize, &Recombination),
         differences: &[f64],
         (large_noises, own_variances): (impl Iterator<Item = Option<f64>>, &[f64]),
     ) -> Self {
@@ -111,6 +113,7 @@ impl FarFieldSums {
             witness,
             net_witness: [skews.chunks(width).flat_map(|row| &row[..data]).copied().collect(), squares],
             errors,
+            recombination: recombination.clone(),
         }
     }
 
@@ -126,12 +129,17 @@ impl FarFieldSums {
         accumulate(&mut self.noisy_differences, &other.noisy_differences);
         accumulate(&mut self.skews, &other.skews);
         accumulate(&mut self.overlaps, &other.overlaps);
+        if self.recombination.is_empty() {
+            self.recombination.clone_from(&other.recombination);
+        }
     }
 
     /// The asymmetry of Lemma 5 assumes that the data and the probes were multiplied by one matrix. This subtracts the known
     /// effect of their having been multiplied by two.
     pub(super) fn restore_symmetry(&self, grams: &mut Grams) {
-        grams.asymmetry.iter_mut().zip(&self.skews).for_each(|(asymmetry, skew)| *asymmetry -= skew);
+        let mut skews = self.skews.clone();
+        self.recombination.undo_columns(&mut skews, PROBES);
+        grams.asymmetry.iter_mut().zip(&skews).for_each(|(asymmetry, skew)| *asymmetry -= skew);
     }
 
     /// What the rounding of the fine operator's entries does to the quadratic forms.
@@ -180,6 +188,7 @@ impl FarFieldSums {
             noisy_differences: roots(&self.noisy_differences),
             own_differences: roots(&self.own_differences),
             witness: self.witnessed(),
+            recombination: self.recombination.clone(),
             weights: fine.weights.iter().zip(&fine.coefficients).map(|(a, b)| (a + b).sqrt()).collect(),
         }
     }
@@ -200,7 +209,7 @@ pub(super) struct FarFieldBounds {
     pub rough_entry: f64,
     /// On the eigenvalues of `E`.
     fine_norm: f64,
-    /// Errors in the generated entries move `Sigma x` by at most this times the [weight](Self::weight) of `x`.
+    /// Errors in the generated entries move `Sigma x` by at most this times the weight of `x`.
     entry_gain: f64,
     /// On what they do to `z`, from the most that they move `Sigma x` at one site.
     whitened: Vec<f64>,
@@ -208,15 +217,23 @@ pub(super) struct FarFieldBounds {
     differences: Vec<f64>,
     noisy_differences: Vec<f64>,
     own_differences: Vec<f64>,
+    /// At their worst, errors in the generated entries move `x' Sigma y` by the product of these for `x` and for `y`.
     weights: Vec<f64>,
     /// [`FarFieldSums::witnessed`], for each pair of the data's vectors.
     witness: Vec<f64>,
+    recombination: Recombination,
 }
 
 impl FarFieldBounds {
+    /// A direction's weights on the vectors that were multiplied.
+    pub fn weights_of(&self, direction: &Direction) -> Vec<f64> {
+        self.recombination.weights(&direction.weights)
+    }
+
     /// Bounds the fine operator's error in `x_a' Sigma x_b` (Lemma 14). To the proved error of interpolation we add the
     /// difference between the two operators, as a measure of the fine one's rounding and of any fault in it.
     pub fn form(&self, a: &Direction, b: &Direction) -> f64 {
+        let (a, b) = (&self.weights_of(a), &self.weights_of(b));
         let rows = |direction| {
             self.witness.chunks(self.forms.len()).map(|row| along(direction, row)).collect::<Vec<_>>()
         };
@@ -224,25 +241,21 @@ impl FarFieldBounds {
         along(a, &self.forms) * along(b, &self.forms) + witness / 2.0
     }
 
-    /// At their worst, errors in the generated entries move `x_a' Sigma x_b` by this for `a`, times this for `b`.
-    fn weight(&self, direction: &Direction) -> f64 {
-        along(direction, &self.weights)
-    }
-
     /// Bounds the fine operator's error in a direction's `z`, with that of its entries (Lemma 14).
     pub fn slack(&self, direction: &Direction) -> f64 {
-        let rounded =
-            (self.factor * self.entry_gain * self.weight(direction)).min(along(direction, &self.whitened));
+        let (solution, direction) = (direction.solution, &self.weights_of(direction));
+        let rounded = (self.factor * self.entry_gain * along(direction, &self.weights))
+            .min(along(direction, &self.whitened));
         let by_noise = self.factor * along(direction, &self.differences)
             + 2.0 * along(direction, &self.noisy_differences);
         let witnessed = by_noise.min(MOST_STRETCH.sqrt() * along(direction, &self.own_differences));
-        self.factor * self.fine_norm * direction.solution + witnessed + rounded
+        self.factor * self.fine_norm * solution + witnessed + rounded
     }
 }
 
-/// Bounds a seminorm of a direction by the triangle inequality, given that seminorm of each of the data's vectors.
-fn along(direction: &Direction, norms: &[f64]) -> f64 {
-    direction.weights.iter().zip(norms).map(|(weight, norm)| weight.abs() * norm).sum()
+/// Bounds a seminorm of a combination by the triangle inequality, given its `weights` and that seminorm of each vector.
+fn along(weights: &[f64], norms: &[f64]) -> f64 {
+    weights.iter().zip(norms).map(|(weight, norm)| weight.abs() * norm).sum()
 }
 
 #[cfg(test)]

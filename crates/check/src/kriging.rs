@@ -79,7 +79,9 @@ impl Checked {
             let slack = self.defects.slack(along);
             (slip + length * norm / (1.0 - norm) + sum_error * length) * (along.residual + slack)
                 + length * slack
-                + (entry_error + sum_error * sill) * self.defects.absolute(along)
+                + entry_error * self.defects.absolute(along)
+                // Each vector's `c'x` is summed by itself, so nothing cancels in the rounding of those.
+                + sum_error * sill * along.reach.solution
                 + (trend.len() + 8) as f64 * ROUNDOFF * size
         };
         let ([mean, mean_error], [doubt, most_doubt]) =

@@ -57,7 +57,8 @@ pub struct Judge<'a> {
     of_own_noise: f64,
 }
 
-/// A direction, with bounds on the error of its `z` and on the 1-norm of its `x`.
+/// A direction, with bounds on the error of its `z` and on the sizes of the terms of its `c'x`. Each vector has its own sum,
+/// so nothing cancels in those.
 struct Bounded<'a> {
     along: &'a Direction,
     slack: f64,
@@ -87,11 +88,8 @@ impl<'a> Judge<'a> {
     /// for sites with more than the usual noise.
     pub fn new(checked: &'a Checked, probes: usize, absolute: f64, diagonal: f64) -> Self {
         let defects = &checked.defects;
-        let bounded = |along| Bounded {
-            along,
-            slack: defects.slack(along),
-            absolute: diagonal * defects.absolute(along),
-        };
+        let bounded =
+            |along| Bounded { along, slack: defects.slack(along), absolute: diagonal * along.reach.solution };
         let directions = [&checked.residual].into_iter().chain(&checked.basis).map(bounded).collect();
         let of_own_noise =
             if defects.noise_error > 0.0 { defects.sum_error + defects.noise_error } else { 0.0 };

@@ -4,7 +4,7 @@
 use covariance::{Sample, Sampling};
 use serde::Serialize;
 
-use super::{Direction, Setting};
+use super::Setting;
 
 /// Bounds on `x_a' E x_b`, where `E` has the errors of the entries that the data's vectors were multiplied by.
 #[derive(Clone, Debug, Serialize)]
@@ -33,11 +33,11 @@ impl EntryRounding {
         Self { sampled, ..plain }
     }
 
-    /// The bound for two directions. Each is a multiple of the sampled combination, plus a rest.
-    pub fn form(&self, a: &Direction, b: &Direction) -> f64 {
-        let worst = self.root(a.weights.iter().copied()) * self.root(b.weights.iter().copied());
+    /// The bound for two combinations, by their weights. Each is a multiple of the sampled combination, plus a rest.
+    pub fn form(&self, a: &[f64], b: &[f64]) -> f64 {
+        let worst = self.root(a.iter().copied()) * self.root(b.iter().copied());
         let Some((combination, bound)) = &self.sampled else { return worst };
-        let [(times_a, rest_a), (times_b, rest_b)] = [&a.weights, &b.weights].map(|weights| {
+        let [(times_a, rest_a), (times_b, rest_b)] = [a, b].map(|weights| {
             let rest = weights.iter().zip(combination).map(|(weight, sampled)| weight - weights[0] * sampled);
             (weights[0].abs(), self.root(rest))
         });

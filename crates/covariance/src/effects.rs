@@ -44,7 +44,7 @@ impl Blocks {
     }
 
     /// The block of each effect in turn.
-    pub fn each(&self) -> impl Iterator<Item = usize> + use<> {
+    pub fn each(&self) -> impl Iterator<Item = usize> + Clone + use<> {
         self.0.into_iter().enumerate().flat_map(|(block, count)| std::iter::repeat_n(block, count))
     }
 }

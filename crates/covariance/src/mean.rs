@@ -4,6 +4,8 @@
 //! depends only on the span of the covariates and on the values modulo that span, so both are replaced:
 //! by an orthonormal basis, and by the residual of ordinary least squares. See `journal/decisions/mean-model.md`.
 
+mod precise;
+
 use std::sync::Arc;
 
 use geometry::stored::CHUNK;
@@ -13,7 +15,7 @@ use tile::{Intact, Twofold, checksum_of};
 
 use crate::terms::{AllRows, Products, Terms, combine, exact_sum, precise_dot};
 use crate::transformation::{self, Basis, NoLogarithm};
-use crate::{Blocks, MAX_KNOTS, MAX_LEVELS, Scale, ScaleError, SmallFactor, Vector};
+use crate::{BLOCKS, Blocks, MAX_KNOTS, MAX_LEVELS, Scale, ScaleError, SmallFactor, Vector};
 
 /// The most covariates that a mean may have.
 pub const MAX_COVARIATES: usize = 100;
@@ -126,13 +128,15 @@ pub struct Design {
     levels: usize,
     /// Those of the loadings, in order.
     knots: Vec<Knot>,
+    /// The size of the largest loading in each block of effects.
+    largest_loadings: [f64; BLOCKS],
     /// See [`far_out`]. A stored dataset has none.
     far_out: Vec<usize>,
     /// What the residual is of, unless that is the values themselves.
     logs: Option<Arc<Logs>>,
     /// If it is [scaled](Self::scaled): the design that it is from, and what each row was multiplied by.
     scaled: Option<(Arc<Design>, Paged<f64>)>,
-    /// Of the weights, the volume, the levels and the knots.
+    /// Of the weights, the volume, the levels, and the knots with their largest loadings.
     seal: u64,
 }
 
@@ -161,7 +165,17 @@ impl Design {
         Ok(Self { far_out: far_out(mean, &terms), ..design })
     }
 
-    /// The same for `rows` that need not be here. `vector` gives a combination of their [columns](Terms::combined).
+    /// Of some of a dataset's rows, which need not determine every term. Those that are collinear on them are left out.
+    pub(crate) fn of_some(
+        mean: &Mean,
+        covariates: Vec<Vec<f64>>,
+        values: Vec<f64>,
+    ) -> Result<Self, MeanError> {
+        let terms = Terms::new(mean.intercept, covariates, values, None);
+        Ok(Weights::new(mean, &terms, true)?.design(mean, |it| terms.combined(&it).into()))
+    }
+
+    /// As [`with_noise`](Self::with_noise), for `rows` that need not be here. `vector` gives a combination of their [columns](Terms::combined).
     pub fn of_rows(
         mean: &Mean,
         rows: &dyn AllRows,
@@ -227,7 +241,12 @@ impl Design {
     }
 
     /// The same with the loadings on some `knots`, after any indicators. Each row lists its own, by the places of their knots.
-    pub fn with_knots(mut self, knots: Vec<Knot>, of_row: &Paged<Vec<(usize, f64)>>) -> Self {
+    pub fn with_knots(
+        mut self,
+        knots: Vec<Knot>,
+        largest_loadings: [f64; BLOCKS],
+        of_row: &Paged<Vec<(usize, f64)>>,
+    ) -> Self {
         let (first, count) = (1 + self.levels, knots.len());
         let vector = |knot: usize| {
             geometry::checkpoint();
@@ -235,12 +254,17 @@ impl Design {
         };
         self.vectors.splice(first..first, (0..count).map(vector));
         self.weights.splice(first..first, vec![vec![0.0; self.mean.terms()]; count]);
-        Self { levels: self.levels + count, knots, ..self }.sealed()
+        Self { levels: self.levels + count, knots, largest_loadings, ..self }.sealed()
     }
 
     /// Those of its loadings, in order.
     pub fn knots(&self) -> &[Knot] {
         &self.knots
+    }
+
+    /// The size of the largest loading in each block of effects. The indicators' block has zero.
+    pub fn largest_loadings(&self) -> [f64; BLOCKS] {
+        self.largest_loadings
     }
 
     /// How its random effects are divided.
@@ -277,7 +301,7 @@ impl Design {
     }
 
     fn checksum(&self) -> u64 {
-        checksum_of(&(&self.weights, self.log_volume, self.levels, &self.knots))
+        checksum_of(&(&self.weights, self.log_volume, self.levels, &self.knots, self.largest_loadings))
     }
 
     fn sealed(self) -> Self {
@@ -524,6 +548,7 @@ impl Weights {
             log_volume: self.log_volume,
             levels: 0,
             knots: Vec::new(),
+            largest_loadings: [0.0; BLOCKS],
             far_out: Vec::new(),
             logs: None,
             scaled: None,

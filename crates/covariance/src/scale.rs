@@ -65,6 +65,11 @@ impl Scale {
         self.count == 0
     }
 
+    /// That of one term.
+    pub fn centre(&self, term: usize) -> f64 {
+        self.centre[term]
+    }
+
     /// One of the terms at a site, less its centre.
     pub fn centred(&self, term: usize, sites: &Sites, index: usize) -> f64 {
         sites.scale_terms()[term][index] - self.centre[term]

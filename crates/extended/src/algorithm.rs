@@ -22,14 +22,13 @@ const FLOPS_AN_ENTRY: f64 = 4_000.0;
 pub struct InDoubleDouble;
 
 impl Algorithm for InDoubleDouble {
-    /// It needs the family's precise entries, and has no map. Only a small matrix gets a gradient, and not by a shift or with a scale.
+    /// It needs the family's precise entries, and has no map. Only a small matrix gets a gradient, and not by a shift.
     fn accepts(&self, request: &Request, sites: usize) -> bool {
         let is_a_map = !request.predicts_little() && request.targets(1) > 0;
         let is_by_shift = request.gradient.iter().any(|&index| request.model.role(index) == Role::Shift);
         request.model.family().expansions().is_some()
             && sites <= MOST_SITES
-            && (request.gradient.is_empty()
-                || sites <= derivatives::MOST_ROWS && !is_by_shift && !request.model.has_scale())
+            && (request.gradient.is_empty() || sites <= derivatives::MOST_ROWS && !is_by_shift)
             && !is_a_map
     }
 

@@ -36,6 +36,10 @@ impl Rows {
         self.columns[row / PANEL * self.width + column].set(row % PANEL, value);
     }
 
+    pub fn add(&mut self, row: usize, column: usize, value: Twofold) {
+        self.set(row, column, self.view().get(row, column) + value);
+    }
+
     /// A tile that carries some sets of rows, one after another.
     pub fn tile(parts: &[&Self]) -> Dense {
         let squares = |part: &&Self| bytemuck::cast_slice::<_, Square>(&part.columns).to_vec();

@@ -11,7 +11,7 @@ use graph::{Failure, LikelihoodGraph, Stage};
 use problem::request::{Method, Request};
 use problem::setup::Setup;
 use queries::{Answering, Answers, Gradient, Passed};
-use tile::{Intact, Sealed};
+use tile::{Intact, Sealed, Twofold};
 
 use crate::{Attempt, Refusal};
 
@@ -19,21 +19,25 @@ use crate::{Attempt, Refusal};
 #[derive(Clone)]
 pub(crate) struct PreciseGradient {
     request: Request,
-    setup: Arc<Setup>,
     rows: MarkedSites,
-    values: Sealed<Vec<f64>>,
+    /// The design's residual and basis. There are none if the rows are too many.
+    vectors: Sealed<Vec<Vec<Twofold>>>,
 }
 
 impl PreciseGradient {
     /// Nothing unless the attempt is in double-double and has a gradient.
-    pub fn of(attempt: &Attempt, rows: &Dataset, setup: &Arc<Setup>) -> Result<Option<Self>, Refusal> {
+    pub fn of(attempt: &Attempt, rows: &Dataset, setup: &Setup) -> Result<Option<Self>, Refusal> {
         let request = &attempt.request;
         if attempt.method != Method::DoubleDouble || request.gradient.is_empty() {
             return Ok(None);
         }
-        let values = rows.values().iter().map(|&value| request.model.to_gaussian(value)).collect::<Vec<_>>();
-        let (request, rows) = (request.clone(), attempt.marked(rows)?);
-        Ok(Some(Self { request, setup: setup.clone(), rows, values: values.into() }))
+        // The method was chosen by the number of stations, and these may have many more rows.
+        let vectors = match rows.len() {
+            ..=derivatives::MOST_ROWS => tile::made_twice(|| setup.design.precise_vectors(rows)),
+            _ => Ok(Vec::new()),
+        };
+        let vectors = vectors.map_err(|why| Refusal::Input(why.to_string()))?.into();
+        Ok(Some(Self { request: request.clone(), rows: attempt.marked(rows)?, vectors }))
     }
 
     pub fn add_to(self, graph: &mut LikelihoodGraph, setting: Arc<Sealed<Setting>>) {
@@ -44,21 +48,13 @@ impl PreciseGradient {
     }
 
     fn gradient(&self, node: &Node) -> Result<Gradient, Failure> {
-        let Self {
-            request: Request { model, marks, gradient: parameters, restricted, .. },
-            rows,
-            values,
-            ..
-        } = self;
-        // The method was chosen by the number of stations, and these may have many more rows.
-        if values.len() > derivatives::MOST_ROWS {
-            return Err(Failure::Unpredictable);
-        }
+        let Self { request: Request { model, marks, gradient: parameters, restricted, .. }, rows, vectors } =
+            self;
+        let Some(values) = vectors.first() else { return Err(Failure::Unpredictable) };
         node.memory.take(derivatives::bytes(values.len(), parameters.len()))?;
-        let terms = self.setup.design.basis_vectors().iter().map(|it| it.to_vec()).collect::<Vec<_>>();
-        let dense = Dense { model: *model, rows, marks, values, terms: &terms, is_restricted: *restricted };
+        let dense = Dense { model: *model, rows, marks, vectors, is_restricted: *restricted };
         let Derivatives { of_logdet, of_quadratic, information, errors } = dense.derivatives(parameters)?;
-        if !values.is_intact() || !rows.is_intact() {
+        if !vectors.is_intact() || !rows.is_intact() {
             return Err(Failure::Damaged);
         }
         let count = parameters.len();
@@ -75,7 +71,7 @@ impl PreciseGradient {
             of_quadratic,
             information,
             error_bound: error_bound.filter(|bound| bound.is_finite()),
-            roundings: errors,
+            roundings: errors.into_iter().map(|error| error.min(f64::MAX)).collect(),
             scatter: 0.0,
         })
     }

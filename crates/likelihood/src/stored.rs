@@ -14,7 +14,6 @@ use problem::stations::Stations;
 use problem::{Cached, Ordered, Problem};
 use queries::map::Mapping;
 
-use crate::policy::repeats::Repeat;
 use crate::policy::{Attempt, Refusal, Verdict};
 
 /// New sites are not compared with stored ones, so for all that is known they may be as near as the first of these, in ranges.
@@ -76,7 +75,7 @@ impl Attempt {
         }
     }
 
-    /// The verdict, if a stored `problem` turns out to have few stations, or stations that its model cannot merge.
+    /// The verdict, if a stored `problem` turns out to have few stations, or stations that its model cannot merge. It may read the rows.
     pub fn unsuited_to(&self, problem: &Problem) -> Option<Verdict> {
         let (stations, model) = (problem.stored().and(problem.stations())?, &self.request.model);
         if let Err(why) = crate::policy::repeats::refuse(problem, model) {
@@ -105,7 +104,6 @@ pub fn open(store: &Arc<Store>, attempt: &Attempt) -> Result<Problem, Refusal> {
         (0..regions.tree.regions()).map(|it| (regions.tree.run(it), regions.tree.frame(it))).collect();
     let problem = Problem::of_stored(&form, frames);
     keep(&problem, regions);
-    keep(&problem, Repeat(form.first_repeat()));
     keep(&problem, Samples::of_stored(&form, &attempt.request));
     keep(&problem, Kept::of_stored(&form, order));
     Ok(problem)

@@ -5,9 +5,10 @@ mod common;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use common::{Spy, Trial, assert_well_formed, far_field, lattice, multiscale, problem, road};
+use common::{Spy, Trial, assert_well_formed, far_field, lattice, multiscale, problem, road, with_weeks};
 use covariance::Mean;
 use covariance::simulate::Case;
+use geometry::Marks;
 use itertools::iproduct;
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Class, Tile};
@@ -53,6 +54,28 @@ fn so_do_a_mean_and_the_gradient() {
                 "{far:?} against {every:?}"
             );
         }
+    }
+}
+
+/// The residual and the intercept are then small differences of large vectors (Lemma 72).
+#[test]
+fn so_do_strong_effects_which_need_no_second_attempt() {
+    let (problem, model) = (with_weeks(6_000, 1, 20.0), Case::Medium.model().with_effects());
+    let request = Request {
+        marks: Marks { effects: Some("week".into()), ..Marks::default() },
+        mean: Mean { intercept: true, covariates: vec!["height".into()] },
+        restricted: true,
+        gradient: vec![0, 1, 2, 3, 4],
+        ..far_field(model.with("effect_variance", 400.0))
+    };
+    assert_well_formed(&problem, &multiscale(request.clone(), 2, 32), 3);
+    let [far, every] = both_ways(&problem, request, 3);
+    assert!(far.report.product == Product::FarField && far.retries.is_empty(), "{far:?}");
+    let [far, every] = [far.gradient, every.gradient];
+    for (nth, (a, b)) in far.of_loglik().into_iter().zip(every.of_loglik()).enumerate() {
+        let information = every.information[nth][nth];
+        assert!((a - b).abs() <= 0.01 * information.sqrt(), "{far:?} against {every:?}");
+        assert!((far.information[nth][nth] / information - 1.0).abs() < 0.05, "{far:?} against {every:?}");
     }
 }
 

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use check::{Checked, Setting, Sums};
-use common::{Spy, Trial, attempt, evaluation, far_field, large_panel, multiscale, problem};
+use common::{Spy, Trial, attempt, evaluation, far_field, large_panel, multiscale, problem, with_weeks};
 use covariance::simulate::Case;
 use covariance::{Mean, Model, Transformation};
-use geometry::Dataset;
+use geometry::{Dataset, Marks};
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Summary, Tile};
-use likelihood::{Attempt, Kernels, Mode, Problem, Request, Verdict};
+use likelihood::{Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
 use ptg::{Node, Outcome};
 use serde_json::{Value, from_value, to_value};
 
@@ -133,6 +133,103 @@ fn so_does_the_method_for_many_stations() {
         ("sums", "modes.forms.share modes.forms.vectors"),
     ];
     assert_charged(&problem, attempt, &sources);
+}
+
+/// The `term` must fall if what the method has put in its setting is `forgotten`.
+#[track_caller]
+fn assert_setting_charged(measured: &(Value, Setting), term: &str, forget: impl Fn(&mut Setting)) {
+    let ((sums, setting), mut fewer) = (measured, measured.1.clone());
+    forget(&mut fewer);
+    assert!(terms(sums, &fewer)[term] < terms(sums, setting)[term], "`{term}` owes nothing to it");
+}
+
+/// What a check of first order is made from.
+const OF_FIRST_ORDER: [(&str, &str); 6] = [
+    ("probes", "defect"),
+    ("residual", "grams.residual"),
+    ("cholesky_trace", "sensitivity.overlaps"),
+    ("entries_in_form", "grams.absolute"),
+    ("passes", "grams.asymmetry"),
+    ("slack", "grams.absolute grams.asymmetry"),
+];
+
+#[test]
+fn so_does_double_double() {
+    let (problem, first) = (problem(Case::Medium, 100), attempt(Case::Medium.model(), Mode::Double, 128));
+    let attempt = first.exactly_by(Method::DoubleDouble);
+    assert_charged(&problem, attempt.clone(), &OF_FIRST_ORDER);
+    assert_setting_charged(&measured(&problem, attempt), "entries_in_form", |it| it.entry_error /= 2.0);
+}
+
+#[test]
+fn so_does_the_filter() {
+    let (problem, many) = large_panel();
+    let request = Request { method: Some(Method::Kalman), ..Request::at(many.request().model) };
+    let census = geometry::Census { rows: problem.dataset().len(), repeats: 0, checks_labels: true };
+    let attempt = Attempt::first_on(request, census).counted(&problem).unwrap().unwrap();
+    assert_charged(&problem, attempt.clone(), &[OF_FIRST_ORDER[0], OF_FIRST_ORDER[1], OF_FIRST_ORDER[4]]);
+    // Its entries are charged one by one, or as a share of the matrix (Lemma 53).
+    let (sums, setting) = measured(&problem, attempt);
+    let exact = Setting { entry_error: 1e-100, noise_error: 0.0, ..setting.clone() };
+    let [whole, fewer] = [&setting, &exact].map(|it| terms(&sums, it));
+    let of_entries = |name: &str| whole[name] - fewer[name];
+    assert!(of_entries("cholesky_trace") + of_entries("sums") > f64::EPSILON * setting.sites as f64);
+}
+
+#[test]
+fn so_does_a_second_pass() {
+    let problem = problem(Case::Medium, 3_000);
+    let loosened = |doublings| {
+        multiscale(far_field(Case::Medium.model()), 2, 32).with_budget(1e-5 * 2_f64.powi(doublings))
+    };
+    let has_second_pass =
+        |it: &Attempt| !measured(&problem, it.clone()).0["remeasured"]["deflation"].is_null();
+    let sources = [
+        ("probes", "remeasured.deflation.error"),
+        (
+            "rough_operator",
+            "remeasured.deflation.perturbation remeasured.deflation.far_field.errors.0.magnified",
+        ),
+        ("residual", "remeasured.deflation.form_error"),
+    ];
+    assert_charged(&problem, (0..16).map(loosened).find(has_second_pass).unwrap(), &sources);
+}
+
+#[test]
+fn so_do_known_noise_merged_rows_and_a_scale() {
+    let of = |visits: usize, model: Model, scale: &[&str]| {
+        let (problem, scale) = (with_weeks(100, visits, 0.1), scale.iter().map(|&it| it.into()).collect());
+        let marks = Marks { noise: Some("noise".into()), scale, ..Marks::default() };
+        let mean = Mean { intercept: true, covariates: Vec::new() };
+        let request = Request { marks, mean, precision: Mode::Double, ..Request::at(model) };
+        let census =
+            geometry::Census { rows: 100 * visits, repeats: 100 * (visits - 1), checks_labels: true };
+        let first = Attempt::first_on(request, census);
+        measured(&problem, first.counted(&problem).unwrap().unwrap_or(first))
+    };
+    let exact_data = |it: &mut Setting| it.data_rounding = Some(check::DataRounding::new(2, 0.0).into());
+    let change_within = |setting: &mut Setting, change: fn(&mut check::Within)| {
+        change(std::sync::Arc::make_mut(setting.within.as_mut().expect("the rows are merged")));
+    };
+    let (noisy, merged) = (of(1, Case::Medium.model(), &[]), of(3, Case::Medium.model(), &[]));
+    for (run, term) in itertools::iproduct!([&noisy, &merged], ["sums", "slack"]) {
+        assert_setting_charged(run, term, |it| it.noise_error = 0.0);
+        assert_setting_charged(run, term, exact_data);
+    }
+    assert_setting_charged(&noisy, "entries_in_defect", |it| it.noise_error = 0.0);
+    assert_setting_charged(&merged, "sums", |it| change_within(it, |within| within.logdet_size = 0.0));
+    assert_setting_charged(&merged, "sums", |it| {
+        change_within(it, |within| within.deviation_sizes.fill(0.0))
+    });
+
+    let scaled =
+        of(1, Case::Medium.model().with_scale(&["height"]).unwrap().with("scale_height", 0.1), &["height"]);
+    assert_setting_charged(&scaled, "sums", exact_data);
+    let (sums, setting) = scaled;
+    let (logdet, error) = setting.log_scales.unwrap();
+    assert!(
+        error > 0.0 && terms(&sums, &Setting { log_scales: Some((logdet, 1.0)), ..setting })["sums"] > 1.0
+    );
 }
 
 /// With this many groups of sites, the two operators' differences are charged by their scatter and not by their sizes.

@@ -345,17 +345,22 @@ impl<'a> Pilot<'a> {
     /// The size of the log-likelihood, and how well the model fits.
     pub fn guess(&self) -> Result<Guess, Singular> {
         let (mut cells, all) = (0..self.samples.cells(), self.samples.cells());
-        let (mut terms, mut squares, mut surveyed) = (Vec::new(), 0.0, None::<Vec<Whitened>>);
+        let (mut whitened, mut surveyed) = (Vec::new(), None::<Vec<Whitened>>);
         let within = self.setup.within.as_ref().map_or(0.0, |within| (within.constant() + within.gram[0]).hi);
         let constant = libm::log(TAU) + self.setup.log_scale() + within / self.dataset.len() as f64;
         loop {
-            for cell in cells.by_ref().take(terms.len().max(FEWEST_CELLS)) {
-                let [log_variance, square] =
-                    surveyed.as_ref().map_or_else(|| self.whiten(cell), |all| all[cell])?;
-                terms.push(-0.5 * (constant + log_variance + square));
-                squares += square;
+            for cell in cells.by_ref().take(whitened.len().max(FEWEST_CELLS)) {
+                whitened.push(surveyed.as_ref().map_or_else(|| self.whiten(cell), |all| all[cell])?);
             }
-            let count = terms.len() as f64;
+            let count = whitened.len() as f64;
+            let misfit = whitened.iter().map(|[_, square]| square).sum::<f64>() / count;
+            // The values still have any random effects in them, which look like noise. So the model is taken to fit.
+            let has_effects =
+                self.setup.effects.blocks.each().any(|block| self.setup.effects.variances[block] > 0.0);
+            let discount = if has_effects { misfit.max(1.0) } else { 1.0 };
+            let term =
+                |[log_variance, square]: &[f64; 2]| -0.5 * (constant + log_variance + square / discount);
+            let terms = Vec::from_iter(whitened.iter().map(term));
             let mean = terms.iter().sum::<f64>() / count;
             let variance =
                 terms.iter().map(|term| (term - mean).powi(2)).sum::<f64>() / (count - 1.0).max(1.0);
@@ -365,7 +370,7 @@ impl<'a> Pilot<'a> {
                 // Where it may be zero, this leaves a second attempt to about a third of the cases.
                 return Ok(Guess {
                     size: (size - doubt).max(size / 2.0).max(doubt / 2.0),
-                    misfit: squares / count,
+                    misfit: misfit / discount,
                 });
             }
             let needed =

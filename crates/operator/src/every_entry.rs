@@ -46,7 +46,7 @@ impl Operator for EveryEntry {
         graph.add(Share { products: self.products, setup: self.setup.clone() });
         let (spans, Self { setup, entries, rounding: aim, .. }) = (self.products.spans, self.clone());
         mean_fit::add_to(graph, &setup, &entries.order, spans);
-        graph.add(Solved { spans, mean: mean_fit::tile(&setup) });
+        graph.add(Solved { spans, mean: mean_fit::tile(&setup), vectors: setup.data_vectors() });
         graph.add(EntrySample { spans, setup, entries, aim });
         self.products.all().map(|at| Class::Product.at(at)).chain([Class::EntrySample.at([])]).collect()
     }

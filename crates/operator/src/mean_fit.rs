@@ -1,4 +1,5 @@
-//! A first fit of the mean, from `X` alone. It says which combination of the data's vectors to [sample](super::sampling).
+//! A first fit of the mean, from `X` alone. It says which combination of the data's vectors to [sample](super::sampling),
+//! and with random effects, which the far field [multiplies](Recombination).
 //!
 //! The bound is for the residual of the final fit, which is known only after the check. This one differs from it by a small
 //! share of a standard error, so the worst case of that difference is small. A bad fit widens the bound, and does no other harm.
@@ -6,11 +7,11 @@
 //! | class      | a step for each | reads          | announces                                         |
 //! |------------|-----------------|----------------|---------------------------------------------------|
 //! | `MeanSums` |                 | its `Probes`   | `v'x` on a span, for each two of the data's vectors |
-//! | `MeanFit`  | span            | its `MeanSums` | the weights of the residual, of which the first is 1 |
+//! | `MeanFit`  | span            | its `MeanSums` | the weights of the residual, of which the first is 1; and the recombination |
 
 use std::sync::Arc;
 
-use check::{Effects, Grams};
+use check::{Effects, Grams, Recombination};
 use graph::class::{Inputs, Node, Plan, Ran, Reads, Step, TaskClass, announce, inputs};
 use graph::{Class, LikelihoodGraph, Stage, Summary, Tile};
 use problem::Ordered;
@@ -23,6 +24,11 @@ use super::{Spans, add, numbers};
 /// The tile with the weights. There is none for a zero mean, whose one weight is 1.
 pub(super) fn tile(setup: &Setup) -> Option<Tile> {
     (setup.data_vectors() > 1).then(|| Class::MeanFit.at([]))
+}
+
+/// What that tile announces for so many of the data's `vectors`: the residual's weights, and the recombination.
+pub(super) fn announced(numbers: &[f64], vectors: usize) -> (&[f64], Recombination) {
+    (&numbers[..vectors], Recombination::from_numbers(&numbers[vectors..], vectors).0)
 }
 
 pub(super) fn add_to(graph: &mut LikelihoodGraph, setup: &Arc<Setup>, order: &Arc<Ordered>, spans: Spans) {
@@ -128,9 +134,15 @@ impl TaskClass<0> for MeanFit {
                 let mut quadratic = Vec::from_iter(sums.iter().copied().map(Twofold::from));
                 self.1.add_ridge(&mut quadratic);
                 let grams = Grams { quadratic, ..Grams::zeros(sums.len().isqrt()) };
-                let residual =
-                    grams.regress(self.2, 0.0).map_or_else(|| grams.values(0.0), |(residual, _)| residual);
-                return announce(Summary::Numbers(residual.weights.into()));
+                let (residual, basis) =
+                    grams.regress(self.2, 0.0).unwrap_or_else(|| (grams.values(0.0), Vec::new()));
+                let recombination = match self.1.levels {
+                    0 => Recombination::default(),
+                    _ => Recombination::new(&residual, &basis, self.0.sites),
+                };
+                return announce(Summary::Numbers(
+                    [residual.weights, recombination.to_numbers()].concat().into(),
+                ));
             }
         }
         Ok(None)

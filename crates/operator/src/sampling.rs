@@ -42,6 +42,8 @@ pub(super) struct Solved {
     pub spans: Spans,
     /// The tile that has the combination, unless the mean is zero.
     pub mean: Option<Tile>,
+    /// How many vectors the data has.
+    pub vectors: usize,
 }
 
 impl TaskClass<1> for Solved {
@@ -71,7 +73,9 @@ impl TaskClass<1> for Solved {
     }
 
     fn plan(&self, at: [usize; 1], _: usize, inputs: &[&Summary]) -> Plan<Self::Task> {
-        let combination = self.mean.map_or([1.0].into(), |_| numbers(inputs[0]).clone());
+        let combination = self
+            .mean
+            .map_or([1.0].into(), |_| super::mean_fit::announced(numbers(inputs[0]), self.vectors).0.into());
         Plan::RunOn((combination, Seal::of_last(inputs)), whole([Class::Probes.at(at)]))
     }
 

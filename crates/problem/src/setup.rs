@@ -150,6 +150,7 @@ impl Setup {
                 levels: design.levels(),
                 blocks: design.blocks(),
                 variances: model.block_variances().map(|variance| variance * scale * scale),
+                loadings: design.largest_loadings(),
             },
             design,
             totals,

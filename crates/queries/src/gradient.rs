@@ -345,7 +345,7 @@ fn error_bound(
             .iter()
             .chain(removed)
             .chain([&checked.residual])
-            .map(|along| sums.interpolation_error(along))
+            .map(|along| checked.interpolation_in_derivatives(sums, along))
             .sum();
         let of_parameter = |(weight, error): (&f64, &f64)| {
             weight.abs() * (error * checked.effect_of_entries() + interpolated)

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use diagonal::Diagonal;
 pub use diagonal::{NoiseLevels, NoiseSample, StationNoise};
 use directed::Directed;
-use geometry::{Blur, PARTS, Sites};
+use geometry::{PARTS, Sites};
 use kernel::{Column, Columns, Evaluator, Kernel, Rows, Table};
 pub use precise::{Draw, Draws, Precise, Sample, Sampler, Sampling, Urn};
 pub(crate) use profile::Profile;
@@ -222,12 +222,7 @@ impl Covariance {
 
     /// The part of [`Self::entry_error`] which comes from the [blur](Sites::blur) of the sites. No precision takes it away.
     pub fn placement_error(&self, sites: &Sites) -> f64 {
-        let Blur { error, least } = sites.blur();
-        let of_field = |field: Model| {
-            let [from, step] = [(least - error).max(0.0), error].map(|it| it / field.range());
-            field.variance() * field.family().largest_change(field.shape(), from, step)
-        };
-        if error == 0.0 { 0.0 } else { self.model.fields().map(of_field).sum() }
+        self.model.placement_error(sites)
     }
 
     /// If this is a mixture of Gaussians `exp(-rate * distance^2)`, a bound on the total weight, in size, of those

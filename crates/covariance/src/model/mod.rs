@@ -462,6 +462,16 @@ impl Model {
         self
     }
 
+    /// The most by which the rounding of these placed sites' coordinates moves a covariance.
+    pub fn placement_error(&self, sites: &geometry::Sites) -> f64 {
+        let geometry::Blur { error, least } = sites.blur();
+        let of_field = |field: Self| {
+            let [from, step] = [(least - error).max(0.0), error].map(|it| it / field.range());
+            field.variance() * field.family().largest_change(field.shape(), from, step)
+        };
+        if error == 0.0 { 0.0 } else { self.fields().map(of_field).sum() }
+    }
+
     /// The model whose covariance matrix is `factor` times this one's, but for any known noise.
     pub fn scaled(mut self, factor: f64) -> Self {
         for (parameter, value) in self.parameters().zip(&mut self.values) {

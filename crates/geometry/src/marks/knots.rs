@@ -54,10 +54,14 @@ pub(crate) struct Loaded {
 impl Loaded {
     /// On knots that are a `step` apart, if its columns have these `slopes`. Each is rounded once, and none is exactly zero.
     pub fn loadings(&self, step: f64, slopes: impl Iterator<Item = f64>) -> Vec<(Knot, f64)> {
+        rounded(self.precise_loadings(step, slopes))
+    }
+
+    fn precise_loadings(&self, step: f64, slopes: impl Iterator<Item = f64>) -> Vec<(Knot, Twofold)> {
         let (weights, replicate) = (self.weights(step), self.replicate);
         let of_slope = |(value, slope): (f64, u8)| {
             let gained = Twofold::product_of(value, GAIN[0]) / GAIN[1];
-            weights.iter().map(move |&(cell, weight)| (Knot { slope, replicate, cell }, (weight * gained).hi))
+            weights.iter().map(move |&(cell, weight)| (Knot { slope, replicate, cell }, weight * gained))
         };
         slopes.zip(0..).filter(|it| it.0 != 0.0).flat_map(of_slope).collect()
     }
@@ -86,6 +90,10 @@ impl Loaded {
         }
         all
     }
+}
+
+fn rounded(loadings: Vec<(Knot, Twofold)>) -> Vec<(Knot, f64)> {
+    loadings.into_iter().map(|(knot, loading)| (knot, loading.hi)).collect()
 }
 
 /// The quadratic B-splines that are not zero at a `position`, by their middle cells. Cell `k` begins at `k * step`.
@@ -122,13 +130,18 @@ impl Sites {
 impl MarkedSites {
     /// A row's loadings. It has none unless some coefficients vary.
     pub fn loadings(&self, row: usize) -> Vec<(Knot, f64)> {
+        rounded(self.precise_loadings(row))
+    }
+
+    /// The same in double-double.
+    pub fn precise_loadings(&self, row: usize) -> Vec<(Knot, Twofold)> {
         if self.slopes.is_empty() {
             return Vec::new();
         }
         let is_geographic = self.sites.degrees().is_some();
         let loaded =
             Loaded { place: self.sites.on_the_map(row), is_geographic, replicate: self.replicate(row) };
-        loaded.loadings(self.schema.marks.knots, self.slopes.iter().map(|column| column[row]))
+        loaded.precise_loadings(self.schema.marks.knots, self.slopes.iter().map(|column| column[row]))
     }
 
     /// See [`knots_among`].

@@ -50,10 +50,10 @@ impl Sites {
         self.first_repeat_among(|_| true)
     }
 
-    /// The same among the sites of the [kinds](Self::kind) that `count`.
+    /// The same among the sites that `count`.
     pub fn first_repeat_among(&self, count: impl Fn(usize) -> bool) -> Option<[usize; 2]> {
         let is_exact = |row: usize| self.noise().is_none_or(|noise| noise[row] == 0.0);
-        let exact = (0..self.len()).filter(|&row| is_exact(row) && count(self.kind(row)));
+        let exact = (0..self.len()).filter(|&row| is_exact(row) && count(row));
         let key = |row| self.placed(row).map(|it| [it.hi, it.lo].map(bits));
         let mut rows: Vec<_> = exact.map(|row| (hash(self.point(row).map(bits).into_iter()), row)).collect();
         rows.sort_unstable_by_key(|row| row.0);

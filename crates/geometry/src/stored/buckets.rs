@@ -35,20 +35,26 @@ pub(super) struct Findings {
     /// No two different sites of one replicate are nearer, and no two different times at one site. They are infinite unless the metric has
     /// a use for them.
     pub separation: [f64; 2],
-    /// See [`Sites::first_repeat`](crate::Sites::first_repeat).
-    pub repeat: Option<[usize; 2]>,
+    /// The [first repeat](crate::Sites::first_repeat) among the rows of each kind and of each kind up to that.
+    pub repeats: [[Option<[u32; 2]>; MOST_KINDS]; MOST_KINDS],
     /// For each kind, the least known noise of a row that is not the first of its station.
     pub second_least: [f64; MOST_KINDS],
 }
 
 impl Findings {
-    const NONE: Self =
-        Self { separation: [f64::INFINITY; 2], repeat: None, second_least: [f64::INFINITY; MOST_KINDS] };
+    const NONE: Self = Self {
+        separation: [f64::INFINITY; 2],
+        repeats: [[None; MOST_KINDS]; MOST_KINDS],
+        second_least: [f64::INFINITY; MOST_KINDS],
+    };
 
     fn joined(self, other: Self) -> Self {
+        let earlier = |a: usize, b: usize| {
+            self.repeats[a][b].into_iter().chain(other.repeats[a][b]).min_by_key(|rows| rows[1])
+        };
         Self {
             separation: [0, 1].map(|nth| self.separation[nth].min(other.separation[nth])),
-            repeat: self.repeat.into_iter().chain(other.repeat).min_by_key(|rows| rows[1]),
+            repeats: std::array::from_fn(|a| std::array::from_fn(|b| earlier(a, b))),
             second_least: std::array::from_fn(|kind| self.second_least[kind].min(other.second_least[kind])),
         }
     }
@@ -86,8 +92,13 @@ impl Record for Bucket {
         let (first, mut findings) = (marked.first_repeats_with(&given.slopes()), Findings::NONE);
         let rows = merged(&given, &first, &mut findings.second_least);
         if rows.sites() < rows.count() || recipe.marks.effects.is_some() || recipe.metric.nuggets > 1 {
-            let in_file = given.in_file();
-            findings.repeat = placed.first_repeat().map(|rows| rows.map(|row| in_file[row] as usize));
+            let (in_file, kinds) = (given.in_file(), given.kinds());
+            let present = kinds.iter().copied().sorted_unstable().dedup().collect_vec();
+            for (&a, &b) in itertools::iproduct!(&present, &present).filter(|(a, b)| b <= a) {
+                let repeat = placed.first_repeat_among(|row| kinds[row] == a || kinds[row] == b);
+                findings.repeats[usize::from(a)][usize::from(b)] =
+                    repeat.map(|rows| rows.map(|row| in_file[row]));
+            }
         }
         if needs_separation(recipe) {
             findings.separation = marked.separation();

@@ -249,9 +249,11 @@ impl Form {
         self.nth_piece(piece).home()
     }
 
-    /// See [`Sites::first_repeat`]. The rows are those of the file.
-    pub fn first_repeat(&self) -> Option<[usize; 2]> {
-        self.findings.repeat
+    /// The [first repeat](Sites::first_repeat) among the kinds that `count`. The rows are those of the file.
+    pub fn first_repeat(&self, count: impl Fn(usize) -> bool) -> Option<[usize; 2]> {
+        let pairs = itertools::iproduct!(0..MOST_KINDS, 0..MOST_KINDS).filter(|&(a, b)| count(a) && count(b));
+        let first = pairs.filter_map(|(a, b)| self.findings.repeats[a][b]).min_by_key(|rows| rows[1]);
+        first.map(|rows| rows.map(|row| row as usize))
     }
 
     /// For each kind, the least known noise of a row that is not the first of its station.

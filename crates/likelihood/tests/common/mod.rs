@@ -58,6 +58,22 @@ pub fn road(sites: usize) -> Problem {
     Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
 }
 
+/// The medium case, with further columns: a `week` of 24, whose effects have this deviation; a known `noise`; and a `height`.
+/// Each site has so many rows.
+pub fn with_weeks(sites: usize, visits: usize, deviation: f64) -> Problem {
+    let (case, mut rng) = (Case::Medium, ChaCha8Rng::seed_from_u64(1));
+    let sample = Draw { layout: case.layout(), model: case.model(), sites, seed: 1 }.draw().unwrap();
+    let effects = [(); 24].map(|()| deviation * rng.sample::<f64, _>(StandardNormal));
+    let mut csv = String::from("x,y,value,week,noise,height\n");
+    for (([x, y, _], value), _) in
+        itertools::iproduct!(sample.sites().points().zip(sample.values()), 0..visits)
+    {
+        let (week, [noise, height]) = (rng.random_range(0..effects.len()), rng.random::<[f64; 2]>());
+        csv += &format!("{x},{y},{},{week},{},{height}\n", value + effects[week], noise / 100.0);
+    }
+    Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap())
+}
+
 /// A model in space and time, with the other parameters that a satellite's CO2 has.
 pub fn in_time(range: f64, time_range: f64) -> Model {
     let model = Model::named("matern,spacetime").unwrap().with("range", range).with("time_range", time_range);

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use check::Recombination;
 use covariance::Covariance;
 use farfield::Operator;
 use graph::Stage;
@@ -30,6 +31,8 @@ pub(super) struct Matrix {
     pub vectors: [usize; 2],
     /// Made once their tolerances are known.
     operators: OnceLock<[Operator; 2]>,
+    /// Known with those.
+    recombination: OnceLock<Recombination>,
 }
 
 impl Matrix {
@@ -43,6 +46,7 @@ impl Matrix {
             index,
             vectors: [vectors, setup.data_vectors()],
             operators: OnceLock::new(),
+            recombination: OnceLock::new(),
         };
         all.enumerate().map(matrix).collect()
     }
@@ -87,6 +91,11 @@ impl Matrix {
         self.sums(tolerances).iter().map(|&[total, _]| (sill * total).hi).collect()
     }
 
+    /// What is multiplied in place of the data's vectors.
+    pub fn recombination(&self) -> &Recombination {
+        self.recombination.get().expect("the operators are made first")
+    }
+
     /// The rough and the fine, from the summary of the `Tolerances`.
     pub fn operators(&self, tolerances: &[f64]) -> &[Operator; 2] {
         self.operators.get_or_init(|| {
@@ -111,7 +120,10 @@ impl Matrix {
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-            let sampling = tolerances[2 + 2 * setup.vectors()..].split_first().filter(|_| self.index == 0);
+            let (recombination, sampling) =
+                Recombination::from_numbers(&tolerances[2 + 2 * setup.vectors()..], setup.data_vectors());
+            self.recombination.get_or_init(|| recombination);
+            let sampling = sampling.split_first().filter(|_| self.index == 0);
             let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
             let size = |[_, squares]: &[f64; 2]| (squares / regions.order.rows.len() as f64).sqrt();
             let sizes = Vec::from_iter(self.sums(tolerances).iter().map(size));

@@ -10,7 +10,7 @@
 //!
 //! | class          | a step for each | reads                                 | holds                                     |
 //! |----------------|-----------------|---------------------------------------|-------------------------------------------|
-//! | `SolutionSize` |                 | its `Probes`                          | the solution's size, and the vectors' sums |
+//! | `SolutionSize` |                 | its `Probes`, and perhaps the `MeanFit` | the solution's size, and the vectors' sums |
 //! | `Tolerances`   | span            | that size                             | what each operator may be off by          |
 //! | `Package`      | source          | its `Probes`, or its halves' packages | the moments of a part's larger clusters   |
 //! | `Export`       | source          | its `Package` and its `Probes`        | what one other node reads of a part       |

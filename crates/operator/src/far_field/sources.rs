@@ -322,12 +322,14 @@ impl Vectors for OfOperator<'_> {
 
     fn gather(&self, span: usize, sites: &[u32], rows: &mut [f64]) {
         let (x, count) = (self.kept.tile(Source::Probes(span)).numbers(), self.matrix.vectors[self.operator]);
+        let recombination = self.matrix.recombination();
         let panels: Vec<_> =
             (0..count.div_ceil(PANEL)).map(|panel| x.squares(panel).as_flattened()).collect();
         for (&site, row) in sites.iter().zip(rows.chunks_mut(self.matrix.widths()[self.operator])) {
             let (whole, rest) = row[..count].as_chunks_mut();
             whole.iter_mut().zip(&panels).for_each(|(lanes, panel)| *lanes = panel[site as usize]);
             rest.iter_mut().zip(&panels[panels.len() - 1][site as usize]).for_each(|(to, from)| *to = *from);
+            recombination.apply(row);
         }
     }
 }

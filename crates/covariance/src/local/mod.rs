@@ -4,19 +4,17 @@
 //! squared standardized errors, without the row's own. It depends on no parameter, so that it is a column like any other, and every
 //! node finds the same bits. See `journal/decisions/scale.md`.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+mod layout;
 
-use geometry::{Dataset, Marks, Paged, Sites, in_parallel};
+use geometry::{Dataset, Paged, Sites, in_parallel};
 use itertools::Itertools;
 use rstar::RTree;
 use rstar::primitives::GeomWithData;
 use tile::{Intact, Sealed, dot};
 
-use crate::{Design, Logs, Mean, MeanError, SmallFactor, Untransformed};
+use self::layout::{Layout, NEIGHBOURS};
+use crate::{Design, Mean, MeanError, SmallFactor, trust};
 
-/// A row is kriged from so many others.
-const NEIGHBOURS: usize = 16;
 /// The variogram is chosen on about so many rows,
 const SAMPLE: usize = 1_000;
 /// among these powers of the distance, in halves,
@@ -27,8 +25,11 @@ const NUGGETS: [f64; 6] = [1e-3, 0.03, 0.2, 1.0, 5.0, 50.0];
 const ROUNDS: usize = 6;
 /// The Gaussian weights end at so many widths.
 const REACH: f64 = 3.0;
-/// Rows are pooled in cubes of this side, in widths, so that a local mean takes about a hundred terms however dense they are.
-const CELL: f64 = 0.5;
+/// Rows are pooled within this radius, in widths, so that a local mean takes about a hundred terms however dense they are. It is no
+/// round number, lest the sites of a grid lie on its edge.
+const POOL: f64 = 0.553_712_946_8;
+/// A later variogram must lower the misfit by this much to be chosen. Some are equal but for rounding.
+const BETTER: f64 = 1e-9;
 /// Each local mean also has so many rows of the usual roughness. So the term fades to zero away from the data.
 const PRIOR: f64 = 3.0;
 const ROWS_A_TASK: usize = 1_024;
@@ -38,7 +39,7 @@ type Tree = RTree<GeomWithData<[f64; 3], u32>>;
 /// The roughness of one dataset's values.
 pub struct Local {
     width: f64,
-    /// For each cube: the mean place of its rows, the sum of their weights, and that of their weighted squares.
+    /// For each pool: the mean place of its rows, the sum of their weights, and that of their weighted squares.
     cells: Sealed<Vec<([f64; 3], [f64; 2])>>,
 }
 
@@ -70,37 +71,31 @@ impl Local {
         (mean, noise): (&Mean, Option<&String>),
         is_of_logs: bool,
     ) -> Result<(Self, Dataset), MeanError> {
-        let marks = &Marks { noise: noise.cloned(), ..Marks::default() };
+        let width = Self::width(term).expect("the model is valid");
         let make = || {
-            let rows = Rows::new(dataset, (mean, marks), is_of_logs)?;
-            let (local, terms) = Self::of(&rows, Self::width(term).expect("the model is valid"));
-            let mut column = vec![0.0; terms.len()];
-            rows.in_file.iter().zip(terms).for_each(|(&row, term)| column[row] = term);
+            let rows = Rows::new(dataset, (mean, noise), is_of_logs, width)?;
+            let (local, column) = Self::of(&rows, dataset.sites(), width);
             Ok::<_, MeanError>((local.cells.to_vec(), column))
         };
         // No probe would see a fault in it. But no answer rests on a sample.
         let (cells, column) = if dataset.is_sample() { make() } else { tile::made_twice(make) }?;
-        let width = Self::width(term).expect("the model is valid");
         Ok((Self { width, cells: cells.into() }, dataset.with_column(term, column)))
     }
 
-    /// With the term at each of the rows.
-    fn of(rows: &Rows, width: f64) -> (Self, Vec<f64>) {
-        let (squares, mut cubes) = (rows.weighted_squares(), BTreeMap::<_, Vec<usize>>::new());
-        for (row, point) in rows.points.iter().enumerate() {
-            cubes.entry(point.map(|it| (it / (CELL * width)).floor() as i64)).or_default().push(row);
-        }
-        let (mut cells, mut cell_of) = (Vec::new(), vec![0; squares.len()]);
-        for members in cubes.values() {
+    /// With the term at each of the file's `sites`, which include those that are set aside.
+    fn of(rows: &Rows, sites: &Sites, width: f64) -> (Self, Vec<f64>) {
+        let (squares, Layout { in_file, points, .. }) = (rows.weighted_squares(), &rows.layout);
+        let (mut cells, mut own) = (Vec::new(), vec![None; sites.len()]);
+        for members in rows.layout.pools(POOL * width) {
             let sum = |term: &dyn Fn(usize) -> f64| members.iter().map(|&row| term(row)).sum::<f64>();
-            let place = [0, 1, 2].map(|axis| sum(&|row| rows.points[row][axis]) / members.len() as f64);
-            members.iter().for_each(|&row| cell_of[row] = cells.len() as u32);
+            let place = [0, 1, 2].map(|axis| sum(&|row| points[row][axis]) / members.len() as f64);
+            members.iter().for_each(|&row| own[in_file[row]] = Some((cells.len() as u32, row as u32)));
             cells.push((place, [0, 1].map(|nth| sum(&|row| squares[row][nth]))));
         }
         let local = Self { width, cells: cells.into() };
         let tree = local.tree();
-        let terms = each(squares.len(), |row| {
-            local.term(&tree, rows.points[row], Some((cell_of[row], squares[row])))
+        let terms = each(sites.len(), |site| {
+            local.term(&tree, sites.point(site), own[site].map(|(cell, row)| (cell, squares[row as usize])))
         });
         (local, terms)
     }
@@ -134,13 +129,13 @@ impl Local {
     }
 }
 
-/// A dataset's rows, in an order that does not depend on the file's.
+/// The rows of a dataset that are not set aside.
 struct Rows {
-    in_file: Vec<usize>,
-    points: Vec<[f64; 3]>,
+    layout: Layout,
     residuals: Vec<f64>,
     noise: Option<Vec<f64>>,
-    tree: Tree,
+    /// The term's.
+    width: f64,
 }
 
 /// `size * ((distance / unit)^(half_power / 2) + nugget)`.
@@ -156,29 +151,29 @@ struct Variogram {
 type Kriged = [f64; 3];
 
 impl Rows {
-    fn new(dataset: &Dataset, (mean, marks): (&Mean, &Marks), is_of_logs: bool) -> Result<Self, MeanError> {
-        let (sites, values) = (dataset.sites(), dataset.values());
-        let mut design = Design::with_noise(dataset, mean, marks)?;
-        if is_of_logs {
-            // The shift is a parameter. This one puts the least value at half of the median.
-            let sorted = values.iter().copied().sorted_by(f64::total_cmp).collect_vec();
-            let gap = sorted[sorted.len() / 2..].iter().map(|it| it - sorted[0]).find(|&it| it > 0.0);
-            let shift = gap.unwrap_or(1.0 + sorted[0].abs()) - sorted[0];
-            design = Logs::new(Arc::new(Untransformed::new(values, design.into())), shift)?.design(false);
-        }
-        let noise =
-            marks.noise.as_ref().map(|name| dataset.columns(std::slice::from_ref(name))).transpose()?;
-        let key = |&row: &usize| (sites.point(row).map(f64::to_bits), values[row].to_bits());
-        let in_file = (0..values.len()).sorted_by_cached_key(key).collect_vec();
-        let points = in_file.iter().map(|&row| sites.point(row)).collect_vec();
-        let rows = Self {
-            residuals: in_file.iter().map(|&row| design.vectors()[0][row]).collect(),
-            noise: noise.map(|all| in_file.iter().map(|&row| all[0][row].abs()).collect()),
-            tree: tree_of(points.iter().copied()),
-            points,
-            in_file,
+    fn new(
+        dataset: &Dataset,
+        (mean, noise): (&Mean, Option<&String>),
+        is_of_logs: bool,
+        width: f64,
+    ) -> Result<Self, MeanError> {
+        mean.validate(dataset.len())?;
+        let (values, covariates) = (dataset.values(), dataset.columns(&mean.covariates)?);
+        let mut noise = dataset.columns(noise.map_or(&[], std::slice::from_ref))?.pop();
+        noise.iter_mut().flatten().for_each(|it| *it = it.abs());
+        let kept = match &noise {
+            Some(noise) => not_set_aside(values, noise, is_of_logs),
+            None => (0..values.len()).collect(),
         };
-        Ok(rows.refitted(design.basis_vectors()))
+        let values = if is_of_logs { &logarithms(values, &kept) } else { values };
+        let columns =
+            noise.as_deref().into_iter().chain([values]).chain(covariates.iter().map(Vec::as_slice));
+        let layout = Layout::new(dataset.sites(), kept, &columns.collect_vec());
+        let in_order = |column: &[f64]| layout.in_file.iter().map(|&row| column[row]).collect_vec();
+        let covariates = covariates.into_iter().map(|column| in_order(&column)).collect();
+        let design = Design::of_some(mean, covariates, in_order(values))?;
+        let (residuals, noise) = (design.vectors()[0].to_vec(), noise.map(|all| in_order(&all)));
+        Ok(Self { layout, residuals, noise, width }.refitted(design.basis_vectors()))
     }
 
     /// With the mean that best explains the kriging errors. Least squares would go by the broad pattern, and so put a covariate's own
@@ -188,7 +183,7 @@ impl Rows {
         let errors = |(row, near): (usize, Vec<usize>)| {
             let (weights, [_, variance]) = self.weights(row, &near, variogram)?;
             let of = |entry: &dyn Fn(usize) -> f64| error(row, &near, &weights, entry) / variance.sqrt();
-            let of_basis = basis.iter().map(|vector| of(&|row| vector[self.in_file[row]]));
+            let of_basis = basis.iter().map(|vector| of(&|row| vector[row]));
             Some(of_basis.chain([of(&|row| self.residuals[row])]).collect_vec())
         };
         let (errors, terms) = (self.sample().into_iter().filter_map(errors).collect_vec(), basis.len());
@@ -198,20 +193,19 @@ impl Rows {
         let factor = SmallFactor::new(terms, terms, |a, b| product(a, b) + ridge * f64::from(a == b));
         let changes = factor.map(|it| it.solve((0..terms).map(|term| product(term, terms)).collect()));
         for (vector, change) in basis.iter().zip(changes.unwrap_or_default()) {
-            self.residuals.iter_mut().zip(&self.in_file).for_each(|(it, &row)| *it -= change * vector[row]);
+            self.residuals.iter_mut().enumerate().for_each(|(row, it)| *it -= change * vector[row]);
         }
         self
     }
 
     /// Some rows, each with its neighbours.
     fn sample(&self) -> Vec<(usize, Vec<usize>)> {
-        let rows = (0..self.points.len()).step_by(self.points.len().div_ceil(SAMPLE));
-        rows.map(|row| (row, self.neighbours(row))).collect()
+        let count = self.residuals.len();
+        (0..count).step_by(count.div_ceil(SAMPLE)).map(|row| (row, self.layout.neighbours(row))).collect()
     }
 
-    fn neighbours(&self, row: usize) -> Vec<usize> {
-        let nearest = self.tree.nearest_neighbor_iter(self.points[row]).map(|it| it.data as usize);
-        nearest.filter(|&other| other != row).take(NEIGHBOURS).collect()
+    fn distance(&self, a: usize, b: usize) -> f64 {
+        distance(self.layout.points[a], self.layout.points[b])
     }
 
     fn kriged(&self, row: usize, near: &[usize], variogram: Variogram) -> Option<Kriged> {
@@ -224,8 +218,7 @@ impl Rows {
     /// rounding has spoilt their matrix.
     fn weights(&self, row: usize, near: &[usize], variogram: Variogram) -> Option<(Vec<f64>, [f64; 2])> {
         let Variogram { size, unit, half_power, nugget } = variogram;
-        let between =
-            |a: usize, b: usize| (distance(self.points[a], self.points[b]) / unit).sqrt().powi(half_power);
+        let between = |a: usize, b: usize| (self.distance(a, b) / unit).sqrt().powi(half_power);
         let known = |row: usize| self.noise.as_ref().map_or(0.0, |all| all[row]);
         let to_row = near.iter().map(|&other| between(row, other)).collect_vec();
         // The covariances of the neighbours' differences from the field at the row.
@@ -243,14 +236,11 @@ impl Rows {
     /// The one under which a sample of the rows is likeliest. Nothing if the rows show no roughness.
     fn variogram(&self) -> Option<Variogram> {
         let sample = self.sample();
-        let gaps = sample
-            .iter()
-            .flat_map(|(row, near)| near.iter().map(|&it| distance(self.points[*row], self.points[it])));
+        let gaps = sample.iter().flat_map(|(row, near)| near.iter().map(|&it| self.distance(*row, it)));
         let gaps = gaps.filter(|&gap| gap > 0.0).sorted_by(f64::total_cmp).collect_vec();
-        let unit = gaps.get(gaps.len() / 2).copied().unwrap_or(1.0);
-        let squares = sample.iter().map(|it| self.residuals[it.0].powi(2)).filter(|&it| it > 0.0);
-        let squares = squares.sorted_by(f64::total_cmp).collect_vec();
-        let size = *squares.get(squares.len() / 2)?;
+        let unit = gaps.get(gaps.len() / 2).copied().unwrap_or(self.width);
+        let size = Some(dot(&self.residuals, &self.residuals) / self.residuals.len() as f64)
+            .filter(|&it| it > 0.0)?;
         let fitted = |(half_power, nugget)| {
             let mut variogram = Variogram { size, unit, half_power, nugget };
             let all = |it| sample.iter().filter_map(|(row, near)| self.kriged(*row, near, it)).collect_vec();
@@ -263,17 +253,40 @@ impl Rows {
             Some((misfit / all.len() as f64, variogram)).filter(|it| it.0.is_finite())
         };
         let all = in_parallel(HALF_POWERS.into_iter().cartesian_product(NUGGETS), fitted);
-        Some(all.into_iter().flatten().min_by(|a, b| a.0.total_cmp(&b.0))?.1)
+        Some(
+            all.into_iter()
+                .flatten()
+                .reduce(|best, next| if next.0 < best.0 - BETTER { next } else { best })?
+                .1,
+        )
     }
 
     /// Each row's weight, and that times its squared standardized error. The weighted mean of those is 1.
     fn weighted_squares(&self) -> Vec<[f64; 2]> {
         let variogram = self.variogram();
-        let of_row = |row| variogram.and_then(|it| self.kriged(row, &self.neighbours(row), it));
-        let all = each(self.points.len(), |row| of_row(row).map_or([0.0; 2], weighted));
+        let of_row = |row| variogram.and_then(|it| self.kriged(row, &self.layout.neighbours(row), it));
+        let all = each(self.residuals.len(), |row| of_row(row).map_or([0.0; 2], weighted));
         let usual = usual_square(&all).unwrap_or(1.0);
         all.into_iter().map(|[weight, square]| [weight, square / usual]).collect()
     }
+}
+
+/// The rows whose known `noise` does not [flag](trust) them. The others may have any value, so they take no part.
+fn not_set_aside(values: &[f64], noise: &[f64], is_of_logs: bool) -> Vec<usize> {
+    let rows = 0..values.len();
+    let most = noise.iter().copied().k_smallest_by(NEIGHBOURS, f64::total_cmp).fold(0.0, f64::max);
+    let quietest = || rows.clone().filter(|&row| noise[row] <= most).collect_vec();
+    let values = if is_of_logs { &logarithms(values, &quietest()) } else { values };
+    let weights = trust(values, noise, NEIGHBOURS);
+    rows.filter(|&row| weights.as_ref().is_none_or(|weights| weights[row] == 1.0)).collect()
+}
+
+/// The model's shift is a parameter. This one puts the least value of `some` rows at half of their median, and no other counts as lower.
+fn logarithms(values: &[f64], some: &[usize]) -> Vec<f64> {
+    let sorted = some.iter().map(|&row| values[row]).sorted_by(f64::total_cmp).collect_vec();
+    let gap = sorted[sorted.len() / 2..].iter().map(|it| it - sorted[0]).find(|&it| it > 0.0);
+    let gap = gap.unwrap_or(1.0 + sorted[0].abs());
+    values.iter().map(|value| libm::log((value - sorted[0]).max(0.0) + gap)).collect()
 }
 
 /// That of kriging some vector's `entry` in a row from those `near` it.
