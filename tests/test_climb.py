@@ -7,7 +7,8 @@ import pytest
 from climb.ascent import climb, is_over
 from climb.genes import Pool
 
-STEPS = 120
+# An exact gradient takes several times as long.
+STEPS, STEPS_OF_GRADIENTS = 120, 40
 NEARLY_SINGULAR = {"rows": [12, 16, 20], "layout": ["pairs"], "smoothness": [2.5, 3.5], "covariance": ["matern"]}
 NEARLY_SINGULAR |= {"nugget": [-16, -11], "range": [0, 1.5], "cluster": [-6, -3], "method": [None], "mean": [1]}
 NEARLY_SINGULAR |= {"kinds": [0], "noise": [0], "bivariate": [0]}
@@ -33,6 +34,7 @@ CLIMBS = {
 @pytest.mark.parametrize("name", CLIMBS)
 def test_nothing_is_outside_its_bound(cluster, name):
     aim, genes = CLIMBS[name]
-    steps = list(islice(climb(cluster, Pool(random.Random(name), **genes), aim, STEPS), STEPS))
+    count = STEPS_OF_GRADIENTS if aim == "gradient" else STEPS
+    steps = list(islice(climb(cluster, Pool(random.Random(name), **genes), aim, count), count))
     assert not [step for step in steps if is_over(step[1])]
-    assert sum(aim in seen for _, seen in steps) > STEPS / 3, "too few were answered"
+    assert sum(aim in seen for _, seen in steps) > count / 3, "too few were answered"

@@ -8,7 +8,7 @@
 Also, the pilot took the effects for noise, and a retry that missed by a few per cent was taken to have met the far field's floor.
 
 **Fix.** The far field multiplies those directions themselves, as the first fit of the mean gives them, and its products are changed back (Lemma 72). Its tolerances follow the same vectors.
-With effects the pilot takes the model to fit, and a narrow second miss is tightened once more.
+With effects, and over 1,024 sites, the pilot takes the model to fit, and a narrow second miss is tightened once more.
 
 | Option that lost | Why |
 |---|---|

@@ -354,10 +354,7 @@ impl<'a> Pilot<'a> {
             }
             let count = whitened.len() as f64;
             let misfit = whitened.iter().map(|[_, square]| square).sum::<f64>() / count;
-            // The values still have any random effects in them, which look like noise. So the model is taken to fit.
-            let has_effects =
-                self.setup.effects.blocks.each().any(|block| self.setup.effects.variances[block] > 0.0);
-            let discount = if has_effects { misfit.max(1.0) } else { 1.0 };
+            let discount = if self.overlooks_misfit() { misfit.max(1.0) } else { 1.0 };
             let term =
                 |[log_variance, square]: &[f64; 2]| -0.5 * (constant + log_variance + square / discount);
             let terms = Vec::from_iter(whitened.iter().map(term));
@@ -377,6 +374,14 @@ impl<'a> Pilot<'a> {
                 ((count * (CLEAR * error / size).powi(2)) as usize).min(MOST_CELLS).next_power_of_two();
             surveyed = surveyed.or_else(|| self.survey(needed.saturating_sub(terms.len())));
         }
+    }
+
+    /// The values still have any random effects in them, which look like noise. So the model is then taken to fit. But a misfit
+    /// sharpens a gradient, whose bound grows with the effects too, and on few sites that costs little.
+    fn overlooks_misfit(&self) -> bool {
+        let effects = &self.setup.effects;
+        self.samples.cells() > FEWEST_CELLS
+            && effects.blocks.each().any(|block| effects.variances[block] > 0.0)
     }
 
     /// All the samples, whitened by the gang, if that is quicker than to whiten so many `cells` here.
