@@ -39,9 +39,10 @@ pub enum Service {
 }
 
 impl Service {
-    /// Whether it moves a file that cannot be done without, and so goes round a cut link.
+    /// Whether it moves a file or is needed to find one, and so goes round a cut link.
     fn carries_files(self) -> bool {
-        matches!(self, Self::Chunk | Self::Keep | Self::Push | Self::Trace | Self::Excerpt | Self::Part)
+        use Service::*;
+        matches!(self, Chunk | Keep | Push | Trace | Excerpt | Part | Predictors | Pieces)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.

@@ -1,0 +1,67 @@
+# Lateness must add no work
+
+> Only a member's heartbeat searches for the leader, one voter after another, and the voters hold those calls. All else is paced by the number of members.
+
+**Problem.** On 250 machines, 985 idle nodes kept no leader for five minutes. [Two rounds of pacing](../bugs/voters-drown-in-retries.md) had eased single causes. The independent testing counted, on 300 nodes after one pause of the leader,
+four times the heartbeats, ten times the reads with 2 MB of answers a second, and 88 new connections a second. To each member an overloaded voter looks like a cut link, and every cure for a cut costs the voters more.
+
+## The design
+
+| Before | Now |
+|---|---|
+| Every request searched for the leader by itself | Only the heartbeat does. The others wait until it is answered |
+| An overdue heartbeat went to all voters at once, again and again | It goes to one after another. A voter has at most one of a member's, and holds it until it knows a leader |
+| Each voter relayed 32 overdue copies at a time | Four. The leader answers those at once, so a sound leader still takes thousands a second |
+| A late read fetched all members, to learn whether the leader could read it | A node that cannot read a call has always said so, by an empty answer. That is now believed |
+| `/v1/ready` fetched all members | It reads an overview of fixed length |
+| Tests of the MTU, scrubs and declarations of spares came at one pace | Beyond 50 members their pauses grow in proportion |
+| A silent voter was pinged each second, and dialled again after 1.25 s | From 200 members, every 4 s and after 5 s |
+| Any closed connection, and any late member, brought a probe | Only the connection for heartbeats. In a large cluster only members with work, and not while the leader's own voters are slow |
+| Each join could move the votes | Sound voters stay while the cluster grows |
+| A heartbeat each second | Beyond 500 members, up to every 2 s |
+
+## How it was measured
+
+`scripts/simulate SEED --crowd=N` counts the segments that reach each machine, on a simulated clock. It can also limit what every machine takes in to 85% of the leader's usual traffic, which stands for a voter that is short of processor time.
+
+| Step, among 200 members | Under that limit |
+|---|---|
+| The search, the held calls and the paced chores | 3 offices in 30 s, with no fault. Members that join together beat together, so Raft's answers waited a second behind them |
+| With the first hold after a search shortened at random | steady, but successor after successor fell after a pause. Each member called twice in the new leader's first second |
+| With the search's own call held for a random time | fell again with no fault. Probes of a few late members made every voter dial, and brought the leader 400 segments a second |
+| With probes only for members that have work, and holds spread over a whole interval | steady on four seeds of four. After a pause three kept their first successor, and one its second |
+
+Without the limit, the busiest voter got 245 segments a second in health, 241 with the leader paused, and 148 with most voters paused. Among 1,000 members it got 578 and 588.
+
+400 real nodes on three cores of one machine, one run each, beside other work:
+
+| | 5f7bdd7f | Now |
+|---|---|---|
+| The idle leader's share of a core | 10.0% | 8.5% |
+| A request after the leader is killed | 4.4 s | 1.3 s |
+| The same after it is paused | 6.0 s | 3.2 s |
+| The busiest other node in those 20 s | 4.8% | 2.0% |
+| The leader's peak of memory | 174 MiB | 128 MiB |
+
+## What went wrong on the way
+
+The first version gave seeds their turns among the voters, and waited a second or more for each. An independent test with 24 seeds had all members evicted after an outage had ended. Another had members evicted that could reach only one voter.
+Seeds are now called beside the voters, and a member goes straight back to the voter that has named a leader which it cannot call.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| Strictly one call outstanding | A member with three silent voters could not reach the fourth before its eviction. One for each voter bounds a voter's queue as well |
+| Longer heartbeats only for idle members | The leader's load would double just when a thousand members all have work |
+| A thread of its own for Raft | On one core the kernel's work on packets was the larger part, and a thread does not overtake that |
+| The format and the count of members in every greeting | Earlier releases refuse a field that they do not know, and must still be able to read why they are kept out |
+
+**It costs** a later eviction among over 500 members: 6 s in place of 4 at 1,000. In a large cluster a member finds a new leader up to one heartbeat later, and a wrong MTU or a lost copy is noticed later.
+
+## What is open
+
+- It has not been run on separate machines.
+- Each deletion still wakes every member.
+- Links count towards neither `--memory` nor the limit on open files. 500 nodes of 128 MiB take their leader past its memory, and 100 nodes under a limit of 512 files can use them all.
+- The first member of a wide gang asks the others one by one whether the run is stuck, and gives up after 7.5 s.
