@@ -36,18 +36,20 @@ pub enum Service {
     Order,
     Pieces,
     Lengths,
+    Note = 40,
 }
 
 impl Service {
-    /// Whether it moves a file that cannot be done without, and so goes round a cut link.
+    /// Whether it moves or saves a file that cannot be done without, and so goes round a cut link.
     fn carries_files(self) -> bool {
-        matches!(self, Self::Chunk | Self::Keep | Self::Push | Self::Trace | Self::Excerpt | Self::Part)
+        use Service::*;
+        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.
     fn spans_builds(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
+        matches!(self, Chunk | Keep | Push | Note | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
     }
 
     fn encode(self, message: &impl Serialize) -> Bytes {

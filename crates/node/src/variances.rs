@@ -110,8 +110,12 @@ impl KeptVariances {
         None
     }
 
-    /// Erases the files of deleted datasets, and those that have long been unused.
-    pub async fn sweep(&self, ledger: &Ledger) -> Result<(), ledger::Error> {
+    /// Erases the files of deleted datasets, and those that have long been unused. It asks only about datasets that `may_be_gone`.
+    pub async fn sweep(
+        &self,
+        ledger: &Ledger,
+        may_be_gone: impl Fn(DatasetId) -> bool,
+    ) -> Result<(), ledger::Error> {
         let (folder, operator) = (self.folder.clone(), Caller { owner: String::new(), role: Role::Operator });
         let by_dataset = blocking(move || {
             make_room(&folder);
@@ -119,7 +123,7 @@ impl KeptVariances {
                 .filter_map(|file| Some((dataset_of(&file.path())?, file.path())))
                 .into_group_map()
         });
-        for (dataset, files) in by_dataset.await {
+        for (dataset, files) in by_dataset.await.into_iter().filter(|&(dataset, _)| may_be_gone(dataset)) {
             match ledger.dataset(&operator, dataset).await {
                 Ok(_) => {}
                 Err(ledger::Error::NotFound(_)) => {

@@ -699,6 +699,46 @@ pub struct Assignments {
     pub owed_copies: usize,
     /// How often a sweep has been ordered, as by a deletion. When this changes, ask which of one's files are condemned.
     pub condemnations: u64,
+    /// What the last few of those were for, the latest first. A node that has none of it need not ask.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub latest_condemned: Vec<Condemned>,
+}
+
+/// The file and the dataset that a sweep was ordered for. Only four bytes of each are kept, so others may match too.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Condemned(u32, u32);
+
+impl Condemned {
+    pub(crate) fn new(file: &Digest, dataset: Option<DatasetId>) -> Self {
+        Self(u32::from_le_bytes(std::array::from_fn(|byte| file[byte])), dataset.unwrap_or(0) as u32)
+    }
+
+    /// Whether it may be this file.
+    pub fn matches_file(&self, file: &Digest) -> bool {
+        self.0 == Self::new(file, None).0
+    }
+
+    /// Whether it may be this dataset.
+    pub fn matches_dataset(&self, dataset: DatasetId) -> bool {
+        self.1 == dataset as u32
+    }
+}
+
+/// What the record says of some files, all at one moment. Those in neither list are wanted.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fates {
+    /// It knows that these were deleted.
+    pub deleted: Vec<Digest>,
+    /// It has never known these, or has forgotten them.
+    pub unknown: Vec<Digest>,
+    /// See [`Assignments::condemnations`].
+    pub condemnations: u64,
+    /// A leader of format 21 cannot tell.
+    pub standing: Option<Standing>,
+    /// No member is of a release before format 24.
+    pub has_format_24: bool,
+    /// The leader was started on a copy of its folder, which may be an old one.
+    pub is_from_a_copy: bool,
 }
 
 /// How far the record's history has come.

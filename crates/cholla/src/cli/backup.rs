@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use api::client::Client;
 use api::{Code, Error};
-use ledger::{Inventory, LEDGER_FILE};
+use ledger::{Inventory, LEDGER_FILE, Lineage};
 use node::datasets::{Disk, FOLDER, Verified};
 use serde_json::json;
 
@@ -109,6 +109,13 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
     let restore = |cluster: &NewCluster, data: &Path| unpack(&options.backup, cluster, data);
     let restoring =
         |into: &Path| cannot(format!("restore {} into {}", options.backup.display(), into.display()));
+    if let Some(into) = options.data.iter().chain(&options.dir).find(|it| is_within(it, &options.backup)) {
+        let why = format!(
+            "{} is in the backup, which must stay as it is; name a folder outside it",
+            into.display()
+        );
+        return Err(invalid(why).into());
+    }
     let (inventory, next) = match (&options.data, &options.dir) {
         (Some(data), _) => {
             let cluster = options.cluster.resolve()?;
@@ -133,6 +140,13 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
     report(output, &inventory, |held| format!("Restored {held}. {next}"))
 }
 
+/// The `path` need not exist yet.
+fn is_within(path: &Path, folder: &Path) -> bool {
+    let path = std::path::absolute(path).unwrap_or_default();
+    let existing = path.ancestors().find_map(|it| it.canonicalize().ok());
+    existing.zip(folder.canonicalize().ok()).is_some_and(|(path, folder)| path.starts_with(folder))
+}
+
 fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Inventory> {
     let mut added = Vec::new();
     let unpacked = cluster.begin_in(data, |draft, id| {
@@ -141,7 +155,10 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
             &mut fs::File::create(draft.join(LEDGER_FILE))?,
         )?;
         let inventory = ledger::inspect_backup(draft)?;
-        let (from, to) = (Disk::open(backup.join(FOLDER)), Disk::open(data.join(FOLDER)));
+        let from = Disk::open(backup.join(FOLDER));
+        // Files that are there already keep their note, so the node will set them aside.
+        let to = Disk::open(data.join(FOLDER)).noting(move || Some(Lineage::new(id)));
+        to.remove_note_if_empty();
         for (hash, (id, _)) in &inventory.files {
             let file = from
                 .read(hash)
@@ -152,7 +169,9 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
         ledger::restore_backup(draft, id, &cluster.voters).map(|()| inventory)
     });
     if unpacked.is_err() && !added.is_empty() && !data.join(LEDGER_FILE).exists() {
-        Disk::open(data.join(FOLDER)).erase(&added);
+        let disk = Disk::open(data.join(FOLDER));
+        disk.erase(&added);
+        disk.remove_note_if_empty();
         drop(fs::remove_dir(data.join(FOLDER)));
     }
     unpacked

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use api::Error;
 use itertools::Itertools;
-use ledger::{ClusterId, Holding, LEDGER_FILE};
+use ledger::{ClusterId, Holding, LEDGER_FILE, Lineage};
+use node::datasets::{FOLDER, continue_history};
 use node::{Key, draw_secret, draw_token};
 use serde_json::json;
 
@@ -108,7 +109,12 @@ impl NewCluster {
     /// Takes over the log of the cluster of one in `data`.
     pub fn grow(&self, data: &Path) -> io::Result<()> {
         let id = ClusterId::draw();
-        self.with_key_and_token(id, || ledger::grow(data, id, &self.voters))
+        self.with_key_and_token(id, || {
+            let former = ledger::grow(data, id, &self.voters)?;
+            // If this fails, the node only sets its files aside.
+            drop(continue_history(&data.join(FOLDER), former, Lineage::new(id)));
+            Ok(())
+        })
     }
 
     /// Has `write` make the ledger's file in a draft folder. It takes its place in `data` last, so that a command which

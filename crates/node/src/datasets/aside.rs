@@ -1,7 +1,10 @@
 //! The folder of files that are set aside. Each may be the only copy of a dataset that the ledger has forgotten.
 //!
 //! A file is kept for [`KEPT_FOR`] from its time of modification, which is set when it arrives. Only the time counts in which
-//! the node was running, since a long stop looks just like a clock that has jumped ahead. Every call here blocks.
+//! the node was running, since a long stop looks just like a clock that has jumped ahead.
+//!
+//! A file is set aside by a second name, which takes no room. If the datasets have a disk of their own, the folder is therefore
+//! on that disk, and a symbolic link leads to it. Every call here blocks.
 
 use std::collections::HashSet;
 use std::fs::{self, File};
@@ -18,6 +21,8 @@ const KEPT_FOR: Duration = Duration::from_secs(14 * 24 * 3600);
 const LONGEST_GAP: Duration = Duration::from_secs(3600);
 /// The status names this many files of each node.
 const MOST_LISTED: usize = 20;
+/// The name of the folder within that of the datasets, if it is there.
+const INNER: &str = "superseded";
 const NOTICE: &str = "README";
 const NOTICE_TEXT: &str = "These files may belong to datasets that the cluster has forgotten. `cholla status` lists them.\n\
     Each is erased once the node has run for 14 days. Upload again what you want of them, or move it elsewhere.\n";
@@ -30,7 +35,29 @@ pub struct Aside {
 
 impl Aside {
     pub fn of(datasets: &Disk) -> Self {
-        Self { datasets: datasets.clone(), aside: Disk::open(datasets.aside_folder()).leaving_room() }
+        let this =
+            Self { datasets: datasets.clone(), aside: Disk::open(datasets.aside_folder()).leaving_room() };
+        // The datasets' disk may have come to a new data folder.
+        if datasets.folder().join(INNER).exists() {
+            drop(this.move_within());
+        }
+        this
+    }
+
+    /// Fails if the folder has files where it is now.
+    fn move_within(&self) -> io::Result<()> {
+        let (outer, inner) = (self.aside.folder(), self.datasets.folder().join(INNER));
+        if !self.aside.list()?.is_empty() {
+            return Err(io::ErrorKind::DirectoryNotEmpty.into());
+        }
+        fs::create_dir_all(inner)?;
+        if !outer.is_symlink() {
+            drop(fs::remove_file(outer.join(NOTICE)));
+            drop(fs::remove_dir(outer));
+            let name = self.datasets.folder().file_name().unwrap_or_default();
+            std::os::unix::fs::symlink(Path::new(name).join(INNER), outer)?;
+        }
+        Ok(())
     }
 
     pub fn files(&self) -> Vec<Digest> {
@@ -49,7 +76,15 @@ impl Aside {
         if !from.try_exists()? {
             return Ok(());
         }
-        self.aside.link_or_copy(&from, hash)?;
+        let is_on_another_disk = |error: io::Error| error.kind() == io::ErrorKind::CrossesDevices;
+        let leads_nowhere = self.aside.folder().is_symlink() && !self.aside.folder().exists();
+        let linked = self.aside.link(&from, hash);
+        if linked.is_err() {
+            if leads_nowhere || linked.is_err_and(is_on_another_disk) {
+                drop(self.move_within());
+            }
+            self.aside.link_or_copy(&from, hash)?;
+        }
         let file = File::open(&to)?;
         file.set_modified(SystemTime::now())?;
         tracing::warn!(path = %to.display(), "set aside a file that the ledger may have forgotten");
@@ -96,12 +131,11 @@ impl Aside {
     /// If there is none, their days begin now: earlier releases kept them for good.
     fn skip_gap(&self, files: &[Digest], now: SystemTime) -> io::Result<()> {
         let reviewed = self.datasets.folder().with_extension("reviewed");
-        let gap = age(&reviewed, now).unwrap_or(Duration::MAX);
-        if gap > LONGEST_GAP {
-            for path in files.iter().map(|hash| self.aside.path(hash)) {
-                if let Some(age) = age(&path, now) {
-                    File::open(path)?.set_modified(now - age.saturating_sub(gap))?;
-                }
+        let gap = Some(age(&reviewed, now).unwrap_or(Duration::MAX)).filter(|&gap| gap > LONGEST_GAP);
+        for path in files.iter().map(|hash| self.aside.path(hash)) {
+            // A clock that was ahead has left dates in the future, which have no age.
+            if let Some(age) = age(&path, now).filter(|age| gap.is_some() || age.is_zero()) {
+                File::open(path)?.set_modified(now - age.saturating_sub(gap.unwrap_or_default()))?;
             }
         }
         File::create(reviewed)?.set_modified(now)

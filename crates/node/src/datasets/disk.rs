@@ -4,16 +4,18 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::num::NonZero;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use ledger::{Digest, uncache};
-use parking_lot::Mutex;
+use ledger::{Digest, Lineage, uncache};
+use parking_lot::{Mutex, RwLock};
 
 use super::ailments::Ailments;
 use super::backing::UNFINISHED;
 use super::content::{Draft, Verified};
+use super::history::{Note, NoteFile};
 use super::names::Names;
 use super::room::check_room;
 use crate::memory::Account;
@@ -22,12 +24,18 @@ use crate::memory::Account;
 const STEP_BYTES: u64 = 4 << 20;
 const PAGE: usize = 4096;
 
+type History = Box<dyn Fn() -> Option<Lineage> + Send>;
+
 #[derive(Clone)]
 pub struct Disk {
     pub(super) ailments: Ailments,
     folder: PathBuf,
-    /// The files whose saving has begun since the last sweep did. Held while erasing.
+    /// The files that have been saved or confirmed since the last sweep began, even in part. Held while erasing.
     saves: Arc<Mutex<HashSet<Digest>>>,
+    /// Shared by the calls that are adding a file.
+    adding: Arc<RwLock<()>>,
+    /// Says which history new files are of, if the folder has a [note](super::history). Held while that is written.
+    history: Arc<Mutex<Option<History>>>,
     names: Arc<Names>,
     progress: Arc<AtomicU64>,
     leaves_room: bool,
@@ -61,6 +69,8 @@ impl Disk {
             ailments: Ailments::default(),
             folder,
             saves: Arc::default(),
+            adding: Arc::default(),
+            history: Arc::default(),
             names: Arc::default(),
             progress: Arc::default(),
             leaves_room: false,
@@ -70,6 +80,50 @@ impl Disk {
     /// For a running node's folder, whose files [leave room](super::room) for its ledger.
     pub(super) fn leaving_room(self) -> Self {
         Self { leaves_room: true, ..self }
+    }
+
+    /// For a data folder. The first file that is saved in it begins a [note](super::history) of the `history`.
+    pub fn noting(self, history: impl Fn() -> Option<Lineage> + Send + 'static) -> Self {
+        *self.history.lock() = Some(Box::new(history));
+        self
+    }
+
+    pub(super) fn note_file(&self) -> NoteFile {
+        NoteFile::in_folder(&self.folder)
+    }
+
+    /// Files that have no note are taken for another history's, so it comes before the first of them. A failure costs
+    /// no more than that.
+    fn begin_note(&self) {
+        if self.note_file().exists() {
+            return;
+        }
+        let (lock, file) = (self.history.lock(), self.note_file());
+        let is_first = || !file.exists() && self.list().is_ok_and(|files| files.is_empty());
+        if let Some(history) = lock.as_ref().and_then(|history| history()).filter(|_| is_first()) {
+            drop(file.write(&Note::of(history)));
+        }
+    }
+
+    /// Returns once the note would survive a loss of power, unless there is no file that it could be about.
+    pub(super) fn keep_note(&self, note: &Note) -> io::Result<()> {
+        if self.remove_note_if_empty() {
+            return Ok(());
+        }
+        let _lock = self.history.lock();
+        self.note_file()
+            .write(note)
+            .inspect_err(|error| tracing::warn!(%error, "cannot write the note of the history"))
+    }
+
+    /// False if there are files, or soon may be. A folder that has no ledger is refused while `datasets/` has any file.
+    pub fn remove_note_if_empty(&self) -> bool {
+        let nothing_is_added = self.adding.try_write();
+        let is_empty = nothing_is_added.is_some() && self.list().is_ok_and(|files| files.is_empty());
+        if is_empty {
+            self.note_file().remove();
+        }
+        is_empty
     }
 
     pub(super) fn folder(&self) -> &Path {
@@ -100,7 +154,7 @@ impl Disk {
             };
             for entry in entries {
                 let entry = entry?;
-                if !entry.file_type()?.is_file() {
+                if !entry.file_type()?.is_file() || hash_of(&entry).is_none() {
                     continue;
                 }
                 let mut file = match File::open(entry.path()) {
@@ -177,11 +231,23 @@ impl Disk {
 
     /// Gives the file at a `path` a second name in this folder. That takes a copy if it is on another disk.
     pub(super) fn link_or_copy(&self, path: &Path, hash: &Digest) -> io::Result<()> {
-        fs::create_dir_all(&self.folder)?;
-        fs::hard_link(path, self.path(hash)).or_else(|_| match self.read(hash) {
+        self.link(path, hash).or_else(|_| match self.read(hash) {
             Some(_) => Ok(()),
             None => self.write(&Verified::open(path, *hash)?),
         })
+    }
+
+    pub(super) fn link(&self, path: &Path, hash: &Digest) -> io::Result<()> {
+        self.add(hash, || fs::hard_link(path, self.path(hash)))
+    }
+
+    /// Has `give_name` put a file into the folder. Whenever a sweep lists the folder, it or the next one hears of the file.
+    fn add(&self, hash: &Digest, give_name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+        let _adding = self.adding.read();
+        fs::create_dir_all(&self.folder)?;
+        self.begin_note();
+        self.saves.lock().insert(*hash);
+        give_name().map(|()| _ = self.saves.lock().insert(*hash))
     }
 
     /// A file may have been copied here, or renamed a moment ago, and not be synced yet.
@@ -212,7 +278,7 @@ impl Disk {
             Err(_) => copy(),
         };
         let synced = made.and_then(|out| out.sync_all());
-        let written = synced.and_then(|()| fs::rename(&draft, &path));
+        let written = synced.and_then(|()| self.add(&file.hash, || fs::rename(&draft, &path)));
         // Renaming leaves both names if another save has just linked the same file.
         drop(fs::remove_file(&draft));
         written?;
@@ -225,29 +291,54 @@ impl Disk {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?.collect::<io::Result<Vec<_>>>()?,
         };
-        let hash = |entry: &fs::DirEntry| blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()).ok();
-        Ok(entries.iter().filter_map(hash).map(Digest::from).collect())
+        Ok(entries.iter().filter_map(hash_of).collect())
     }
 
-    /// Returns the files whose saving has begun since the last sweep did. Only one sweep may be under way.
+    /// Returns the files that have been saved since the last sweep began. Only one sweep may be under way.
     pub(super) fn begin_sweep(&self) -> HashSet<Digest> {
         std::mem::take(&mut self.saves.lock())
     }
 
-    /// Spares a file whose saving has begun during this sweep, and then returns false. That may be for a new upload
-    /// of a file that was condemned a moment ago.
-    pub fn erase(&self, condemned: &[Digest]) -> bool {
+    /// Returns those that may still be on the disk. It spares a file whose saving has begun during this sweep, which may be for
+    /// a new upload of a file that was condemned a moment ago.
+    pub fn erase(&self, condemned: &[Digest]) -> Vec<Digest> {
         let saves = self.saves.lock();
-        for path in condemned.iter().filter(|&hash| !saves.contains(hash)).map(|hash| self.path(hash)) {
-            match fs::remove_file(&path) {
-                Ok(()) => tracing::info!(path = %path.display(), "removed a file that no dataset has"),
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                Err(error) => {
-                    tracing::warn!(path = %path.display(), %error, "cannot remove a file that no dataset has")
-                }
+        let left =
+            Vec::from_iter(condemned.iter().copied().filter(|it| saves.contains(it) || !self.remove(it)));
+        drop(saves);
+        let lasts = left.len() == condemned.len() || self.names.sync(&self.folder).is_ok();
+        if lasts { left } else { condemned.to_vec() }
+    }
+
+    fn remove(&self, hash: &Digest) -> bool {
+        let path = self.path(hash);
+        match fs::remove_file(&path) {
+            Ok(()) => tracing::info!(path = %path.display(), "removed a file that no dataset has"),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => {
+                tracing::warn!(path = %path.display(), %error, "cannot remove a file that no dataset has");
+                return false;
             }
         }
-        !condemned.iter().any(|hash| saves.contains(hash))
+        true
+    }
+
+    /// Removes a file if its bytes have changed. One that cannot be read stays, since that may pass.
+    pub(super) fn discard_if_damaged(&self, hash: &Digest) -> io::Result<()> {
+        let mut inspection = self.inspect(hash)?;
+        let is_damaged =
+            inspection.advance(u64::MAX).is_err_and(|it| it.kind() == io::ErrorKind::InvalidData);
+        // A sound copy may be taking its name.
+        let nothing_is_added = self.adding.try_write();
+        let path = self.path(hash);
+        if is_damaged
+            && nothing_is_added.is_some()
+            && path.metadata()?.ino() == inspection.file.metadata()?.ino()
+        {
+            fs::remove_file(&path)?;
+            tracing::warn!(path = %path.display(), "removed a spare copy that was damaged");
+        }
+        Ok(())
     }
 
     pub(super) fn path(&self, hash: &Digest) -> PathBuf {
@@ -257,6 +348,10 @@ impl Disk {
     fn path_aside(&self, hash: &Digest) -> PathBuf {
         self.aside_folder().join(blake3::Hash::from(*hash).to_hex().as_str())
     }
+}
+
+fn hash_of(entry: &fs::DirEntry) -> Option<Digest> {
+    blake3::Hash::from_hex(entry.file_name().as_encoded_bytes()).ok().map(Digest::from)
 }
 
 /// Other programs' unfinished downloads end alike, but their names do not begin with a hash.
@@ -277,9 +372,9 @@ mod tests {
         disk.save(&file).unwrap();
         disk.begin_sweep();
         disk.save(&file).unwrap();
-        assert!(!disk.erase(&[file.hash]) && disk.read(&file.hash).is_some());
+        assert!(disk.erase(&[file.hash]) == [file.hash] && disk.read(&file.hash).is_some());
         disk.begin_sweep();
-        assert!(disk.erase(&disk.list().unwrap()) && disk.read(&file.hash).is_none());
+        assert!(disk.erase(&disk.list().unwrap()).is_empty() && disk.read(&file.hash).is_none());
     }
 
     #[test]

@@ -1,68 +1,150 @@
-//! Noticing that the ledger's history is not the one in which a folder got its files.
+//! The note by which a node sees that the ledger's history is not the one in which its folder got its files.
 //!
 //! That is so after a recovery, under another cluster's ledger, and when all voters get older ledgers. Any file may
 //! then belong to a dataset that the ledger has forgotten, even one that it knows as a loan or as another owner's.
+//!
+//! The note lies among the files, for as long as there are any. Every call here blocks.
 
-use std::fs;
-use std::path::PathBuf;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
-use ledger::{Ledger, Lineage};
+use ledger::{Lineage, Origin};
 
-use super::Disk;
+const NAME: &str = "history.txt";
 
 /// What a folder last knew of the ledger. A note of format 21 has only the name.
 #[derive(Clone, PartialEq)]
-pub struct Note {
+pub(super) struct Note {
     /// Of the history.
     pub name: String,
-    /// How many the ledger had ordered.
+    /// How many of those that the ledger had ordered were carried out here.
     pub deletions: Option<u64>,
     /// See [`ledger::Standing::mark`].
     pub mark: Option<u64>,
 }
 
-/// The small file that holds a [`Note`], one field to a line. Every call here blocks.
+impl Note {
+    pub fn of(history: Lineage) -> Self {
+        Self { name: history.name(), deletions: None, mark: None }
+    }
+}
+
+/// How a note has come to be where it is.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Provenance {
+    /// It was written there, as far as it can tell.
+    Original,
+    /// Its whole folder is a copy, which may be old or may only have moved.
+    CopiedWithItsFolder,
+    /// It has been put back into the folder in which it was written.
+    PutBack,
+}
+
+/// The small file that holds a [`Note`], one field to a line. Two more lines have its own [`Origin`], and its folder's.
 #[derive(Clone)]
-pub struct NoteFile {
-    path: PathBuf,
-    /// Where the note is, unless this is a cluster of one of format 22 or later.
-    beside: PathBuf,
-    had_files: bool,
+pub(super) struct NoteFile {
+    folder: PathBuf,
 }
 
 impl NoteFile {
-    /// For a node that has saved nothing yet.
-    pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
-        let beside = disk.folder().with_extension("recoveries");
-        // No other voter can tell a cluster of one that its ledger is old, so its note must travel with the files.
-        let path = if ledger.is_alone() { disk.folder().join("history.txt") } else { beside.clone() };
-        Self { path, beside, had_files: !disk.list().is_ok_and(|files| files.is_empty()) }
+    pub fn in_folder(folder: &Path) -> Self {
+        Self { folder: folder.into() }
     }
 
-    pub fn read(&self) -> Option<Note> {
-        let text = fs::read_to_string(&self.path).or_else(|_| fs::read_to_string(&self.beside)).ok()?;
-        let line = |nth| text.lines().nth(nth).unwrap_or_default();
-        Some(Note { name: line(0).into(), deletions: line(1).parse().ok(), mark: line(2).parse().ok() })
+    fn path(&self) -> PathBuf {
+        self.folder.join(NAME)
     }
 
-    /// Whether files that have no note may be of another `history`. In a larger cluster they usually came by a restore or a growth.
-    pub fn is_missed_in(&self, history: Lineage) -> bool {
-        self.had_files && (history.recoveries() > 0 || self.path != self.beside)
+    /// Where a member kept its note up to format 23.
+    fn former_path(&self) -> PathBuf {
+        self.folder.with_extension("recoveries")
     }
 
-    /// If the disk refuses it, the note stays as it was.
-    pub fn write(&self, note: &Note) {
-        let line = |number: Option<u64>| number.map(|it| it.to_string()).unwrap_or_default();
-        let text = [note.name.clone(), line(note.deletions), line(note.mark)].join("\n");
-        let draft = self.path.with_extension("draft");
-        let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, &self.path));
-        if written.is_ok() && self.path != self.beside {
-            drop(fs::remove_file(&self.beside));
-        }
-        drop(fs::remove_file(draft));
+    pub fn exists(&self) -> bool {
+        self.path().exists()
+    }
+
+    pub fn read(&self) -> Option<(Note, Provenance)> {
+        let lines = |path| Some(Vec::from_iter(fs::read_to_string(path).ok()?.lines().map(String::from)));
+        let lines = match (lines(self.path()), lines(self.former_path())) {
+            // Up to format 23, a cluster of one that grew left its own note behind.
+            (Some(own), Some(former)) if own.len() <= 3 && own.first() != former.first() => former,
+            (own, former) => own.or(former)?,
+        };
+        let is_copied = |nth: usize, path: &Path| {
+            lines
+                .get(nth)
+                .zip(Origin::of(path).ok())
+                .is_some_and(|(noted, found)| *noted != found.to_string())
+        };
+        let provenance = match (is_copied(3, &self.path()), is_copied(4, &self.folder)) {
+            (false, _) => Provenance::Original,
+            (true, true) => Provenance::CopiedWithItsFolder,
+            (true, false) => Provenance::PutBack,
+        };
+        let number = |nth: usize| lines.get(nth)?.parse().ok();
+        Some((Note { name: lines.first()?.clone(), deletions: number(1), mark: number(2) }, provenance))
+    }
+
+    /// Returns once the note would survive a loss of power. Only one call may be under way.
+    pub fn write(&self, note: &Note) -> io::Result<()> {
+        fs::create_dir_all(&self.folder)?;
+        let draft = self.path().with_extension("draft");
+        let write = || {
+            // Each note is a new file, so that an older one which is written over it shows as a copy.
+            drop(fs::remove_file(&draft));
+            let (mut file, own, folder) =
+                (File::create_new(&draft)?, Origin::of(&draft)?, Origin::of(&self.folder)?);
+            let [deletions, mark] =
+                [note.deletions, note.mark].map(|it| it.map(|it| it.to_string()).unwrap_or_default());
+            file.write_all(format!("{}\n{deletions}\n{mark}\n{own}\n{folder}\n", note.name).as_bytes())?;
+            file.sync_all()?;
+            fs::rename(&draft, self.path())
+        };
+        write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        File::open(&self.folder)?.sync_all()?;
+        drop(fs::remove_file(self.former_path()));
+        Ok(())
     }
 
     pub fn remove(&self) {
-        drop((fs::remove_file(&self.path), fs::remove_file(&self.beside)));
+        drop([self.path(), self.path().with_extension("draft"), self.former_path()].map(fs::remove_file));
+    }
+}
+
+/// Notes that the files in a `folder`, which were of the `former` history, go on in the `new` one with all that it had.
+/// If they were of any other, the note stays as it is.
+pub fn continue_history(folder: &Path, former: Lineage, new: Lineage) -> io::Result<()> {
+    let file = NoteFile::in_folder(folder);
+    match file.read() {
+        Some((note, Provenance::Original)) if note.name == former.name() => {
+            file.write(&Note { name: new.name(), ..note })
+        }
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn note(name: &str, mark: u64) -> Note {
+        Note { name: name.into(), deletions: None, mark: Some(mark) }
+    }
+
+    #[test]
+    fn the_notes_of_earlier_releases_are_read_in_both_their_places() {
+        let data = tempfile::tempdir().unwrap();
+        let file = NoteFile::in_folder(&data.path().join("datasets"));
+        let is_read_as = |note| file.read() == Some((note, Provenance::Original));
+        fs::create_dir(&file.folder).and_then(|()| fs::write(file.path(), "alone\n\n7")).unwrap();
+        assert!(is_read_as(note("alone", 7)));
+        fs::write(file.former_path(), "grown\n\n8").unwrap();
+        assert!(is_read_as(note("grown", 8)));
+        file.write(&note("recovered", 9)).unwrap();
+        assert!(!file.former_path().exists());
+        fs::write(file.former_path(), "grown\n\n8").unwrap();
+        assert!(is_read_as(note("recovered", 9)));
     }
 }

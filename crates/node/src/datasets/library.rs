@@ -11,7 +11,7 @@ use ledger::{Dataset, Digest, Ledger};
 use likelihood::Problem;
 use parking_lot::Mutex;
 use tile::Intact;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use transport::{Endpoint, Peer};
 
 use super::Allotment;
@@ -20,12 +20,13 @@ use super::cache::{Cache, Lease, Origin};
 use super::content::{FILES, Verified};
 use super::disk::Disk;
 use super::files::{File, Files, Named};
-use super::history::NoteFile;
+use super::noting::Askers;
 use super::parts::{Download, Parts};
 use super::repairs::Repairs;
 use super::rows::Rows;
 use super::spread::Sources;
 use super::stored::{Stored, Uses};
+use super::sweep::Findings;
 use super::typed::TypedForms;
 use super::view::View;
 use crate::blocking;
@@ -62,9 +63,9 @@ pub struct Datasets {
     /// The same for uploads and downloads. Work that holds memory of the runs' must not queue behind those.
     pub(super) transfers: Shares,
     pub(super) account: Arc<Account>,
-    pub(super) note_file: NoteFile,
-    /// Dropped when the next sweep has ended.
-    pub(super) awaiting_sweep: Mutex<Vec<oneshot::Sender<()>>>,
+    /// For the sweep, which takes them.
+    pub(super) first_findings: Mutex<Findings>,
+    pub(super) askers: Arc<Askers>,
     pub(super) set_aside: Mutex<Option<api::SetAside>>,
 }
 
@@ -77,8 +78,9 @@ impl Datasets {
         threads: usize,
     ) -> Self {
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
-        let disk = Disk::open(folder).leaving_room();
-        let note_file = NoteFile::at_start(&ledger, &disk);
+        let own = ledger.clone();
+        let disk = Disk::open(folder).leaving_room().noting(move || own.lineage());
+        let (first_findings, askers) = (Findings::at_start(&ledger, &disk).into(), Askers::serve(&endpoint));
         let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
@@ -100,8 +102,8 @@ impl Datasets {
             doubted: Mutex::new(Some(doubted)),
             damage_found: AtomicU64::new(0),
             repairs,
-            note_file,
-            awaiting_sweep: Mutex::default(),
+            first_findings,
+            askers,
             set_aside: Mutex::default(),
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),

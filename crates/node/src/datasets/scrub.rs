@@ -1,7 +1,7 @@
 //! Finding this node's damaged and missing copies before they are needed.
 //!
 //! The scrub only finds and reports. The ledger then stops counting the copy and orders a new one, which
-//! [`Datasets::hold`] makes as it makes any other.
+//! [`Datasets::hold`] makes as it makes any other. A spare copy, which the ledger does not count, is simply removed.
 
 use std::io;
 use std::sync::Arc;
@@ -84,17 +84,46 @@ impl Datasets {
         self.ledger.found_unsound(hash).await
     }
 
-    /// Checks the chosen files among those that this node is to hold. False if the ledger could not be told all.
+    /// Checks the chosen files among those that this node is to hold, and then among its spare copies. False if the ledger
+    /// could not be told all.
     async fn scrub(&self, is_chosen: impl Fn(&Digest) -> bool, pause: Duration) -> bool {
         let Ok(held) = self.ledger.held().await else { return false };
         let mut has_told_all = true;
-        for hash in held.into_iter().filter(is_chosen) {
+        for &hash in held.iter().filter(|&hash| is_chosen(hash)) {
             let is_ordered = self.ledger.assignments().borrow().fetches.iter().any(|it| it.hash == hash);
             if !is_ordered && let Err(error) = self.inspect(hash, pause).await {
                 has_told_all &= self.report_damage(hash, &error).await.is_ok();
             }
         }
+        let disk = self.files.disk().clone();
+        let here = blocking(move || disk.ailments.unless_hung(|| disk.list())).await.unwrap_or_default();
+        for hash in here.into_iter().filter(|hash| is_chosen(hash) && held.binary_search(hash).is_err()) {
+            if self.inspect(hash, pause).await.is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+            {
+                has_told_all &= self.discard_spare(hash).await.is_ok();
+            }
+        }
         has_told_all
+    }
+
+    /// It stays if the ledger does not want the file, which is the sweep's to judge, or if the file has no sound copy.
+    /// An operator might then save most of its rows.
+    async fn discard_spare(&self, hash: Digest) -> Result<(), ledger::Error> {
+        let mut after = None;
+        while let page = self.ledger.sought(after).await?
+            && let Some(last) = page.last()
+        {
+            if page.iter().any(|file| file.hash == hash && file.sound_copies() == 0) {
+                return Ok(());
+            }
+            after = Some(last.hash);
+        }
+        if self.ledger.is_kept(hash).await? {
+            self.damage_found.fetch_add(1, Ordering::Relaxed);
+            let disk = self.files.disk().clone();
+            drop(blocking(move || disk.discard_if_damaged(&hash)).await);
+        }
+        Ok(())
     }
 
     async fn inspect(&self, hash: Digest, pause: Duration) -> io::Result<()> {

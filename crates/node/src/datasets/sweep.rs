@@ -1,40 +1,130 @@
 //! Clearing away the files that the ledger does not want.
 //!
 //! A node erases only what the ledger says was deleted. Any other such file is first [set aside](super::aside). So is every
-//! file when the ledger's [history has gone back](super::history).
+//! file when the ledger's [history has gone back](super::history). A sweep decides from one reading of the ledger, and makes
+//! none if no file here is concerned.
 
 use std::collections::HashSet;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Assignments, Digest, Error};
-use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use ledger::{Assignments, Condemned, DatasetId, Digest, Error, Fates, Ledger, Lineage};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Datasets;
 use super::aside::Aside;
-use super::history::Note;
+use super::history::{Note, Provenance};
+use super::{Datasets, Disk};
 use crate::blocking;
 use crate::variances::KeptVariances;
 
-const RETRY: Duration = Duration::from_millis(500);
+/// Saves that come within this time share a sweep. It is also the first pause after a sweep that has failed.
+const SOON: Duration = Duration::from_millis(500);
+const LONGEST_RETRY: Duration = Duration::from_secs(8);
+/// After more than these, a sweep that is still to be made asks about all files.
+const MOST_NAMED: usize = 64;
 const ROUTINE: Duration = Duration::from_secs(600);
 /// While the status lists files, which an operator may remove by hand.
 const WATCHFUL: Duration = Duration::from_secs(30);
-/// The longest that an upload waits for the folder's note, in case the disk hangs.
-const NOTE_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Which files a sweep asks about, beside those that were saved since the last or that it left undone.
+#[derive(Clone)]
+enum Scope {
+    All,
+    Only(Vec<Condemned>),
+}
+
+impl Scope {
+    /// Adds what has been condemned since there had been so many condemnations.
+    fn widen(&mut self, now: &Assignments, seen: u64) {
+        let news =
+            now.condemnations.checked_sub(seen).and_then(|new| now.latest_condemned.get(..new as usize));
+        match (&mut *self, news) {
+            (Self::Only(condemned), Some(news)) if condemned.len() < MOST_NAMED => condemned.extend(news),
+            _ => *self = Self::All,
+        }
+    }
+
+    fn has(&self, matches: impl Fn(&Condemned) -> bool) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(condemned) => condemned.iter().any(matches),
+        }
+    }
+}
 
 /// What one sweep leaves to the next.
 #[derive(Default)]
-struct Findings {
-    /// Of the last sweep that could list the folder.
+pub(super) struct Findings {
+    /// What the folder's note says, or would say if the disk had taken it.
     note: Option<Note>,
+    /// Whether that is a copy.
+    is_copied: bool,
+    /// The node was started with files, and with no note.
+    lacks_note: bool,
+    has_swept: bool,
     has_files_aside: bool,
-    /// The files that this process has saved, or has seen the ledger want.
-    seen_wanted: HashSet<Digest>,
+    /// The files whose deletion is believed: this process has saved them or seen them wanted, or it was down meanwhile.
+    erasable: HashSet<Digest>,
     /// The files that must be set aside before they may be erased.
     doubtful: HashSet<Digest>,
+    /// The files that the next sweep must ask about.
+    unsettled: HashSet<Digest>,
+}
+
+impl Findings {
+    /// For a node that has saved nothing yet. Blocks.
+    pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
+        if disk.remove_note_if_empty() {
+            return Self::default();
+        }
+        let Some((note, provenance)) = disk.note_file().read() else {
+            return Self { lacks_note: true, ..Self::default() };
+        };
+        if provenance == Provenance::PutBack {
+            ledger.note_copied_folder();
+        }
+        Self { note: Some(note), is_copied: provenance != Provenance::Original, ..Self::default() }
+    }
+
+    /// A folder that has gone back with its note looks like one that has only moved. If the leader's is no copy, it vouches
+    /// for the history.
+    fn went_back(&self, history: Lineage, fates: &Fates) -> bool {
+        self.lacks_note
+            || self.note.as_ref().is_some_and(|note| note.name != history.name())
+            || fates.standing.is_some_and(|it| it.went_back)
+            || self.is_copied && fates.is_from_a_copy
+    }
+
+    /// Takes in the `fates` of those of the files here that were `asked` about, and returns those that are to go.
+    fn judge(&mut self, asked: &[Digest], fates: &Fates) -> Vec<Digest> {
+        let [deleted, unknown] = [&fates.deleted, &fates.unknown].map(HashSet::<&Digest>::from_iter);
+        let carried_out = self.note.as_ref().and_then(|note| note.deletions);
+        // Otherwise a deletion may be that of an old ledger, which lacks a later upload of the same file.
+        let has_missed_deletions = !self.has_swept && carried_out < Some(fates.condemnations);
+        let mut going = Vec::new();
+        for &hash in asked {
+            let is_wanted = !deleted.contains(&hash) && !unknown.contains(&hash);
+            if is_wanted || has_missed_deletions {
+                self.erasable.insert(hash);
+            }
+            if !is_wanted {
+                going.push(hash);
+                self.doubtful
+                    .extend((unknown.contains(&hash) || !self.erasable.contains(&hash)).then_some(hash));
+            }
+        }
+        going
+    }
+}
+
+/// What a sweep has achieved.
+#[derive(Clone, Copy, Default)]
+struct Swept {
+    /// It could list the folder.
+    is_listed: bool,
+    /// The note on the disk is up to date.
+    is_noted: bool,
 }
 
 impl Datasets {
@@ -51,124 +141,156 @@ impl Datasets {
         self.set_aside.lock().clone()
     }
 
-    /// In a cluster of one, returns once the folder's note covers all that the ledger has recorded. Elsewhere each holder
-    /// notes an upload within a second.
-    pub async fn note_progress(&self) {
-        if self.ledger.is_alone() {
-            let (sender, swept) = oneshot::channel();
-            self.awaiting_sweep.lock().push(sender);
-            self.files.saved.notify_one();
-            drop(timeout(NOTE_PATIENCE, swept).await);
-        }
-    }
-
-    /// Sweeps on joining and after each deletion or recovery, and otherwise every ten minutes. It also sweeps after saving a
-    /// file, which may have been condemned on its way, and again a moment later, when the ledger has recorded it.
+    /// Sweeps all files on joining, after a recovery, and otherwise every ten minutes. It sweeps some after each deletion,
+    /// when it is [asked for a note](super::noting), and after saving a file, which may have been condemned on its way.
     async fn sweep_when_due(&self, variances: &KeptVariances) {
         let (mut assignments, disk) = (self.ledger.assignments(), self.files.disk().clone());
-        let (aside, mut findings) = (blocking(move || Aside::of(&disk)).await, Findings::default());
-        let mut has_saved = false;
+        let (aside, mut findings) =
+            (blocking(move || Aside::of(&disk)).await, take(&mut *self.first_findings.lock()));
+        let (mut scope, mut askers, mut retry) = (Scope::All, Vec::new(), SOON);
+        let (mut seen, mut swept_all) = (((None, None), 0), Instant::now());
         loop {
-            let Assignments { me, condemnations: seen, .. } = *assignments.borrow_and_update();
-            let history = self.ledger.lineage();
-            let is_due = |now: &Assignments| {
-                (now.me, now.condemnations) != (me, seen) || self.ledger.lineage() != history
+            let now = assignments.borrow_and_update().clone();
+            let (place, rest) =
+                (
+                    (now.me, self.ledger.lineage()),
+                    |it: &Findings| if it.has_files_aside { WATCHFUL } else { ROUTINE },
+                );
+            scope.widen(&now, seen.1);
+            if place != seen.0 || swept_all.elapsed() >= rest(&findings) {
+                (scope, swept_all) = (Scope::All, Instant::now());
+            }
+            seen = (place, now.condemnations);
+            askers.append(&mut self.askers.waiting.lock());
+            askers.retain(|asker| !asker.is_closed());
+            let swept = match now.me.is_some() || self.ledger.is_alone() || !askers.is_empty() {
+                true => self
+                    .sweep(&aside, &mut findings, &mut scope, (now.condemnations, !askers.is_empty()))
+                    .await
+                    .ok(),
+                false => None,
             };
-            let awaiting = take(&mut *self.awaiting_sweep.lock());
-            let is_swept = self.sweep(&aside, &mut findings).await.unwrap_or(false) & !take(&mut has_saved);
-            drop(awaiting);
-            let pause = match is_swept & variances.sweep(&self.ledger).await.is_ok() {
-                false => RETRY,
-                true if findings.has_files_aside => WATCHFUL,
-                true => ROUTINE,
-            };
+            if let Some(swept) = swept {
+                askers.drain(..).for_each(|asker| _ = asker.send(swept.is_noted));
+            }
+            let is_concerned = |dataset: DatasetId| scope.has(|it| it.matches_dataset(dataset));
+            let has_ended = swept.is_some() && variances.sweep(&self.ledger, is_concerned).await.is_ok();
+            let is_covered = has_ended && swept.is_some_and(|it| it.is_listed);
+            if is_covered {
+                scope = Scope::Only(Vec::new());
+            }
+            let is_done = is_covered && findings.unsettled.is_empty();
+            let next = if is_done { swept_all + rest(&findings) } else { Instant::now() + retry };
+            // An outage of the ledger ends soon, and a disk's may not.
+            retry = if has_ended && !is_done { LONGEST_RETRY.min(2 * retry) } else { SOON };
+            let is_due = |now: &Assignments| ((now.me, self.ledger.lineage()), now.condemnations) != seen;
             let saved = async {
                 self.files.saved.notified().await;
-                has_saved = true;
-                // If nothing was ever condemned, many saves can share a sweep.
-                if seen == 0 && !self.ledger.is_alone() {
-                    sleep(RETRY).await;
-                }
+                sleep(SOON).await;
             };
             tokio::select! {
                 changed = assignments.wait_for(is_due) => if changed.is_err() { return },
+                () = self.askers.bell.notified() => {}
                 () = saved => {}
-                () = sleep(pause) => {}
+                () = sleep_until(next) => {}
             }
         }
     }
 
-    /// False if it should be tried again.
-    async fn sweep(&self, aside: &Aside, findings: &mut Findings) -> Result<bool, Error> {
-        let (disk, folder, is_alone) = (self.files.disk().clone(), aside.clone(), self.ledger.is_alone());
-        let assignments = self.ledger.assignments();
-        // Only a member is told how many there have been.
-        let deletions = || {
-            let now = assignments.borrow();
-            (is_alone || now.me.is_some()).then_some(now.condemnations).ok_or(Error::Unavailable)
-        };
-        deletions()?;
-        let file = self.note_file.clone();
-        let (listed, saved, mut set_aside, written) =
-            blocking(move || (disk.list().ok(), disk.begin_sweep(), folder.files(), file.read())).await;
-        let (is_first, last) = (findings.note.is_none(), findings.note.clone().or(written.clone()));
-        findings.seen_wanted.extend(saved);
+    /// The `scope` covers so many `condemnations`. It grows if the history has gone back.
+    async fn sweep(
+        &self,
+        aside: &Aside,
+        findings: &mut Findings,
+        scope: &mut Scope,
+        (condemnations, is_note_awaited): (u64, bool),
+    ) -> Result<Swept, Error> {
+        let (disk, folder) = (self.files.disk().clone(), aside.clone());
+        let look = move || (disk.list().ok(), disk.begin_sweep(), folder.files(), disk.note_file().read());
+        let (listed, saved, mut set_aside, written) = blocking(look).await;
+        // The first save has begun a note.
+        findings.note = findings.note.take().or(written.map(|(note, _)| note));
+        findings.erasable.extend(&saved);
+        findings.unsettled.extend(saved);
         let (is_listed, held) = (listed.is_some(), listed.unwrap_or_default());
-
-        let before = self.ledger.lineage();
-        let all = [&held[..], &set_aside, &self.cache.hashes(), &self.forms.hashes()].concat();
-        let unwanted = HashSet::<Digest>::from_iter(self.ledger.condemned(&all).await?);
-        let (going, staying): (Vec<_>, Vec<_>) = held.iter().partition(|&hash| unwanted.contains(hash));
-        let deleted = HashSet::<Digest>::from_iter(self.ledger.known_as_deleted(&going).await?);
-        let deletions = deletions()?;
-        let last_mark = last.as_ref().and_then(|last| last.mark);
-        let standing = self.ledger.standing(last_mark).await?;
-        let history = before.filter(|_| before == self.ledger.lineage()).ok_or(Error::Unavailable)?;
-
-        let mark = standing.map(|it| it.mark).or(last_mark);
-        let note = Note { name: history.name(), deletions: Some(deletions), mark };
-        let went_back = match &last {
-            Some(last) => last.name != note.name || standing.is_some_and(|it| it.went_back),
-            None => self.note_file.is_missed_in(history),
+        let in_memory = [self.cache.hashes(), self.forms.hashes()].concat();
+        let (history, fates, asked, went_back) = loop {
+            let is_concerned =
+                |hash: &Digest| findings.unsettled.contains(hash) || scope.has(|it| it.matches_file(hash));
+            let asked = Vec::from_iter(held.iter().copied().filter(is_concerned));
+            if asked.is_empty() && !in_memory.iter().chain(&set_aside).any(is_concerned) && !is_note_awaited {
+                if is_listed {
+                    self.skip_sweep(findings, &held, &set_aside).await;
+                }
+                return Ok(Swept { is_listed, is_noted: false });
+            }
+            let before = self.ledger.lineage();
+            let mark = findings.note.as_ref().and_then(|note| note.mark);
+            let fates = self.ledger.fates(&[&asked[..], &in_memory, &set_aside].concat(), mark).await?;
+            let history = before.filter(|_| before == self.ledger.lineage()).ok_or(Error::Unavailable)?;
+            let went_back = findings.went_back(history, &fates);
+            if !went_back || matches!(scope, Scope::All) {
+                break (history, fates, asked, went_back);
+            }
+            *scope = Scope::All;
         };
-        let has_missed_deletions = is_first && !is_alone && last.and_then(|it| it.deletions) < note.deletions;
-        if is_listed {
-            findings.note = Some(note.clone());
-        }
-        // A deletion that is older than the copy may be that of an old ledger, which lacks a later upload of the same file.
-        let is_recent = |hash| has_missed_deletions || findings.seen_wanted.contains(hash);
-        findings.doubtful.extend(going.iter().filter(|&hash| !(deleted.contains(hash) && is_recent(hash))));
+        let going = findings.judge(&asked, &fates);
         if went_back {
-            findings.doubtful.extend(held);
+            findings.doubtful.extend(&held);
         }
-        going.iter().for_each(|hash| _ = findings.seen_wanted.remove(hash));
-        findings.seen_wanted.extend(&staying);
+        let last = findings.note.as_ref().filter(|_| !went_back);
+        let mark = fates.standing.map(|it| it.mark).or(last.and_then(|it| it.mark));
+        let mut note = Note { mark, deletions: last.and_then(|it| it.deletions), ..Note::of(history) };
+        let deletions = if matches!(scope, Scope::All) { fates.condemnations } else { condemnations };
 
-        let (disk, aside, file) = (self.files.disk().clone(), aside.clone(), self.note_file.clone());
+        let (disk, aside) = (self.files.disk().clone(), aside.clone());
         let (cache, forms, doubtful) = (self.cache.clone(), self.forms.clone(), findings.doubtful.clone());
-        let (is_done, failed, listing) = blocking(move || {
-            let forgotten = Vec::from_iter(unwanted.iter().copied());
-            cache.forget(&forgotten);
-            forms.forget(&forgotten);
-            set_aside.extend(going.iter().filter(|&hash| doubtful.contains(hash)));
+        let (unwanted, to_erase) = ([fates.deleted, fates.unknown].concat(), going.clone());
+        let (note, is_noted, doubtful, left, listing) = blocking(move || {
+            cache.forget(&unwanted);
+            forms.forget(&unwanted);
+            set_aside.extend(to_erase.iter().filter(|&hash| doubtful.contains(hash)));
             set_aside.sort_unstable();
             set_aside.dedup();
-            let failed = aside.take(doubtful);
-            let is_done = disk.erase(&Vec::from_iter(going.into_iter().filter(|it| !failed.contains(it))));
-            if is_listed && failed.is_empty() {
-                // A folder that has no ledger is refused while `datasets/` has any file.
-                if is_alone && staying.is_empty() {
-                    file.remove();
-                } else if written.as_ref() != Some(&note) {
-                    file.write(&note);
-                }
+            let mut left = aside.take(doubtful);
+            let doubtful = left.clone();
+            left.extend(
+                disk.erase(&Vec::from_iter(to_erase.into_iter().filter(|it| !doubtful.contains(it)))),
+            );
+            if left.is_empty() {
+                note.deletions = note.deletions.max(Some(deletions));
             }
-            (is_done, failed, aside.review(&set_aside, &unwanted))
+            // Until all is set aside, the old note must tell the next process to do so.
+            let is_noted = is_listed && doubtful.is_empty() && disk.keep_note(&note).is_ok();
+            (note, is_noted, doubtful, left, aside.review(&set_aside, &HashSet::from_iter(unwanted)))
         })
         .await;
-        (findings.doubtful, findings.has_files_aside) = (failed, listing.is_some());
+        going.iter().filter(|&hash| !left.contains(hash)).for_each(|hash| _ = findings.erasable.remove(hash));
+        if is_listed {
+            (findings.note, findings.has_swept) = (Some(note), true);
+            (findings.is_copied, findings.lacks_note) = (false, false);
+        }
+        findings.unsettled = left;
+        (findings.doubtful, findings.has_files_aside) = (doubtful, listing.is_some());
         // A node of format 21 could not read a report of usage that had the list.
-        *self.set_aside.lock() = listing.filter(|_| is_alone || standing.is_some_and(|it| it.is_upgraded));
-        Ok(is_done)
+        let can_be_read = self.ledger.is_alone() || fates.standing.is_some_and(|it| it.is_upgraded);
+        *self.set_aside.lock() = listing.filter(|_| can_be_read);
+        Ok(Swept { is_listed, is_noted })
+    }
+
+    /// For a sweep that has nothing to ask.
+    async fn skip_sweep(&self, findings: &mut Findings, held: &[Digest], set_aside: &[Digest]) {
+        findings.unsettled.clear();
+        if set_aside.is_empty() {
+            (findings.has_files_aside, *self.set_aside.lock()) = (false, None);
+        }
+        let disk = self.files.disk().clone();
+        if held.is_empty() && blocking(move || disk.remove_note_if_empty()).await {
+            *findings = Findings {
+                has_files_aside: findings.has_files_aside,
+                has_swept: true,
+                ..Findings::default()
+            };
+        }
     }
 }

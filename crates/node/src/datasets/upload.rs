@@ -7,9 +7,7 @@ use futures_util::future::OptionFuture;
 use geometry::{Census, Checked, Source, Typing};
 use itertools::Itertools;
 use ledger::placement::zones_required;
-use ledger::{
-    Arrival, COPIES, Caller, Dataset, Digest, DiskId, Doubts, Ledger, Member, Role, Upload, UploadId,
-};
+use ledger::{Arrival, COPIES, Caller, Dataset, Digest, Doubts, Ledger, Member, Role, Upload, UploadId};
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
@@ -164,6 +162,7 @@ async fn owned_by(
 pub struct Copies<'a> {
     datasets: &'a Datasets,
     upload: Upload,
+    holders: Vec<Member>,
     arrival: Arrival,
     part: Option<(UploadId, usize)>,
     _served: Option<File>,
@@ -182,12 +181,13 @@ impl Copies<'_> {
         order: impl Fn(Upload) -> F,
     ) -> Result<T, api::Error> {
         for _ in 0..MOST_ORDERS {
-            match order(Upload { arrival: Some(self.arrival.id()), ..self.upload.clone() }).await {
+            let holders = self.holders.iter().map(|holder| holder.disk).collect();
+            match order(Upload { arrival: Some(self.arrival.id()), holders, ..self.upload.clone() }).await {
                 Err(ledger::Error::TooFewCopies) => {}
                 Err(error) => return Err(error.into()),
                 Ok(recorded) => {
-                    self.datasets.note_progress().await;
-                    return Ok(recorded);
+                    let holders = self.holders.iter().map(|holder| holder.peer.address).collect();
+                    return Box::pin(self.datasets.have_noted_by(&[holders])).await.map(|()| recorded);
                 }
             }
             let era = self.arrival.begin_copies(self.upload.hash).await?;
@@ -209,7 +209,7 @@ impl Copies<'_> {
             _ => ledger.upload_targets(*hash).await?,
         };
         let copies = self.datasets.replicate((*hash, *size), typed, targets);
-        self.upload.holders = self.arrival.during(*hash, copies).await?;
+        self.holders = self.arrival.during(*hash, copies).await?;
         Ok(())
     }
 }
@@ -303,7 +303,7 @@ impl Datasets {
         let era = arrival.begin_copies(hash).await?;
         let typed = OptionFuture::from(typed.map(|typed| self.forms.adopt(hash, typed))).await;
         let upload = Upload { hash, n, repeats, checks_labels, size, era, ..Upload::default() };
-        let mut copies = Copies { datasets: self, upload, arrival, part, _served };
+        let mut copies = Copies { datasets: self, upload, holders: Vec::new(), arrival, part, _served };
         copies.make(typed).await.map(|()| copies)
     }
 
@@ -318,8 +318,8 @@ impl Datasets {
         let Dataset { hash, n, repeats, checks_labels, size, era, .. } = known;
         let _served = OptionFuture::from(csv.map(|csv| self.files.adopt(csv))).await;
         let holders = self.replicate((hash, size), None, self.ledger.upload_targets(hash).await?).await?;
-        let upload = Upload { hash, n, repeats, checks_labels, size, holders, era, ..Upload::default() };
-        Ok(Copies { datasets: self, upload, arrival, part: None, _served })
+        let upload = Upload { hash, n, repeats, checks_labels, size, era, ..Upload::default() };
+        Ok(Copies { datasets: self, upload, holders, arrival, part: None, _served })
     }
 
     /// Has the best targets save the file. Another is added for each that fails, and whenever all dawdle. If those
@@ -329,7 +329,7 @@ impl Datasets {
         (hash, size): Named,
         typed: Option<Named>,
         (targets, required): (Vec<Member>, usize),
-    ) -> Result<Vec<DiskId>, api::Error> {
+    ) -> Result<Vec<Member>, api::Error> {
         let keep = Keep { hash, size, typed, from: self.endpoint.me().address };
         let patience = Duration::from_secs(1 + size / SLOWEST);
         let zones = zones_required(targets.iter().filter(|member| !member.leaving).map(Member::zone));
@@ -386,7 +386,7 @@ impl Datasets {
             let message = format!("the dataset reached {reached} it needs ({obstacle}); try again");
             return Err(api::Error::new(Code::Unavailable, message));
         }
-        Ok(holders.iter().map(|holder| holder.disk).collect())
+        Ok(holders)
     }
 }
 

@@ -75,7 +75,16 @@ pub async fn open_fit(
         }
         None => None,
     };
-    show(&app.ledger.create_fit(&caller, key, dataset, search).await?).map(Json)
+    let (was_lent, fit) =
+        tokio::join!(app.ledger.is_lent(dataset), app.ledger.create_fit(&caller, key, dataset, search));
+    let fit = fit?;
+    // The fit now keeps the dataset beyond its loans. It stands even if the holders cannot note that.
+    if was_lent == Ok(true)
+        && let Ok(dataset) = app.ledger.dataset(&caller, dataset).await
+    {
+        drop(app.node.datasets.have_noted(&dataset).await);
+    }
+    show(&fit).map(Json)
 }
 
 /// Whether a fit was opened with these options. Its record may have been written by an earlier release, and may have a

@@ -95,7 +95,7 @@ pub async fn finish_upload(
 ) -> Reply<Dataset> {
     let doubts = if codes.are_screened()? { screen(&app, &caller, id).await? } else { Some(Doubts::new()) };
     let dataset = app.ledger.finish_upload(&caller, key, id, doubts).await?;
-    app.node.datasets.note_progress().await;
+    app.node.datasets.have_noted(&dataset).await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
 

@@ -37,7 +37,7 @@ impl State {
 
     pub(super) fn release_hold(&mut self, id: HoldId) {
         if self.holds.remove(&id).is_some_and(|hold| !hold.spared.is_empty()) {
-            self.order_sweep();
+            self.order_sweep(None);
         }
     }
 

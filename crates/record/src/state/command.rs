@@ -276,4 +276,5 @@ pub enum Reply {
     Peers(Vec<transport::Peer>),
     Count(u64),
     Standing(Standing),
+    Fates(Fates),
 }

@@ -15,6 +15,9 @@ use super::parts::Whole;
 use crate::record::*;
 use crate::{Error, Kind};
 
+/// How many of the latest condemnations the members are told of.
+const LATEST_CONDEMNED: usize = 16;
+
 impl State {
     pub(super) fn delete_dataset(&mut self, caller: &Caller, id: DatasetId) -> Result<Subject, Error> {
         let dataset = self.recorded(id).filter(|dataset| caller.may_see(&dataset.owner));
@@ -40,9 +43,9 @@ impl State {
         let charge = file.charge();
         if file.is_wanted() {
             // Nodes may keep things for the dataset, apart from its file.
-            self.order_sweep();
+            self.order_sweep(Some(Condemned::new(&hash, Some(id))));
         } else {
-            self.condemn(hash);
+            self.condemn_with(hash, Some(id));
         }
         self.refund(&owner, &dataset_cost(charge));
         self.recharge_all(&owner);
@@ -59,6 +62,10 @@ impl State {
     }
 
     pub(super) fn condemn(&mut self, hash: Digest) {
+        self.condemn_with(hash, None);
+    }
+
+    fn condemn_with(&mut self, hash: Digest, dataset: Option<DatasetId>) {
         let file = self.files.entry(hash).or_default();
         // An emptied tree keeps its last node, unless it is cleared.
         file.datasets.clear();
@@ -73,12 +80,17 @@ impl State {
         self.release_parts(Whole::File(hash), parts);
         self.expected_uploads.remove(&hash);
         self.members.values_mut().for_each(|enrolled| _ = enrolled.fetches.remove(&hash));
-        self.order_sweep();
+        self.order_sweep(Some(Condemned::new(&hash, dataset)));
     }
 
-    /// Of every member, since any may have kept a copy after computing on it.
-    pub(super) fn order_sweep(&mut self) {
+    /// Of every member, since any may have kept a copy after computing on it. With no `cause` it is for all files.
+    pub(super) fn order_sweep(&mut self, cause: Option<Condemned>) {
         self.condemnations += 1;
+        match cause.filter(|_| self.has_format_24) {
+            Some(cause) => self.latest_condemned.insert(0, cause),
+            None => self.latest_condemned.clear(),
+        }
+        self.latest_condemned.truncate(LATEST_CONDEMNED);
         for id in Vec::from_iter(self.members.keys().copied()) {
             self.touch(id);
         }
@@ -113,6 +125,19 @@ impl State {
         {
             self.condemn(hash);
         }
+    }
+
+    pub(super) fn fates(&self, among: &[Digest], mark: Option<u64>) -> Fates {
+        let (deleted, unknown) =
+            self.condemned(among, true).into_iter().partition(|it| self.files.contains_key(it));
+        let (condemnations, has_format_24) = (self.condemnations, self.has_format_24);
+        let standing = Some(self.standing(mark));
+        Fates { deleted, unknown, condemnations, standing, has_format_24, is_from_a_copy: false }
+    }
+
+    pub(super) fn standing(&self, earlier: Option<u64>) -> Standing {
+        let went_back = earlier.is_some_and(|mark| !self.marks.has_passed(mark));
+        Standing { mark: self.marks.latest(), went_back, is_upgraded: self.has_format_22 }
     }
 
     /// Those of these files that no dataset, upload or backup needs. Files of which the record knows nothing are

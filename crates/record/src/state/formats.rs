@@ -105,6 +105,7 @@ impl Query {
     /// A leader of an earlier format leaves the query unanswered.
     pub fn least_format(&self) -> u32 {
         match self {
+            Self::Fates(..) => 24,
             Self::Standing(_) => 22,
             Self::CutOffUploads | Self::IsLent(_) | Self::LaterFetches { .. } => 19,
             Self::Parts(..)

@@ -200,6 +200,7 @@ impl State {
             fetches: self.next_fetches(enrolled).map(|hash| self.show_file(hash)).collect(),
             owed_copies: enrolled.fetches.len(),
             condemnations: self.condemnations,
+            latest_condemned: self.latest_condemned.clone(),
         })
     }
 }

@@ -179,6 +179,9 @@ pub struct State {
     has_format_23: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     has_format_24: bool,
+    /// See [`Assignments::latest_condemned`].
+    #[serde(default, skip_serializing_if = "is_default")]
+    latest_condemned: Vec<Condemned>,
 
     #[serde(skip)]
     changed: Vec<Topic>,

@@ -116,6 +116,8 @@ pub enum Query {
     },
     /// How far the history has come, and whether it has passed this earlier mark.
     Standing(Option<u64>),
+    /// The same, and which of these files are not wanted.
+    Fates(Vec<Digest>, Option<u64>),
 }
 
 impl Query {
@@ -142,11 +144,8 @@ impl State {
             Query::IsLent(id) => Reply::Flag(self.lent.contains_key(id)),
             Query::LaterFetches { member, longest } => Reply::Datasets(self.later_fetches(*member, *longest)),
             Query::Index => Reply::Index(self.index),
-            Query::Standing(earlier) => Reply::Standing(Standing {
-                mark: self.marks.latest(),
-                went_back: earlier.is_some_and(|mark| !self.marks.has_passed(mark)),
-                is_upgraded: self.has_format_22,
-            }),
+            Query::Standing(earlier) => Reply::Standing(self.standing(*earlier)),
+            Query::Fates(among, mark) => Reply::Fates(self.fates(among, *mark)),
             Query::Keyed(caller, key, lookup) => match self.keys.unsearched(&caller.owner, key, lookup) {
                 Some(pages) => Reply::KeyPages(pages),
                 None => self.show(self.keys.subject(&caller.owner, key, lookup))?,

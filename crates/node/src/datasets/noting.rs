@@ -1,0 +1,93 @@
+//! Having the holders of a dataset bring their [notes](super::history) up to date, before the dataset is acknowledged.
+//!
+//! A ledger from before that moment may know the same file as something else, and later delete it. The notes unmask it.
+
+use std::collections::HashSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use ledger::Dataset;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout, timeout_at};
+use transport::Endpoint;
+
+use super::Datasets;
+use crate::calls::{self, Question, Service};
+
+/// One note would save a file's last copy. A second makes up for the loss of that disk.
+const WANTED: usize = 2;
+/// How long the second is waited for.
+const SHORT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long the first is.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The answer says whether the node's note is on its disk, and covers all that the ledger had recorded when it was asked.
+#[derive(Serialize, Deserialize)]
+struct TakeNote;
+
+impl Question for TakeNote {
+    const SERVICE: Service = Service::Note;
+    type Answer = bool;
+}
+
+/// The calls that wait for this node's next sweep. They share its reading and its sync.
+#[derive(Default)]
+pub(super) struct Askers {
+    pub waiting: Mutex<Vec<oneshot::Sender<bool>>>,
+    pub bell: Notify,
+}
+
+impl Askers {
+    pub fn serve(endpoint: &Endpoint) -> Arc<Self> {
+        let askers = Arc::<Self>::default();
+        let this = askers.clone();
+        calls::answer(endpoint, move |TakeNote| {
+            let (sender, noted) = oneshot::channel();
+            this.waiting.lock().push(sender);
+            this.bell.notify_one();
+            async { timeout(PATIENCE, noted).await == Ok(Ok(true)) }
+        });
+        askers
+    }
+}
+
+impl Datasets {
+    /// Returns once the holders of a dataset have noted all that the ledger has recorded so far.
+    pub async fn have_noted(&self, dataset: &Dataset) -> Result<(), api::Error> {
+        let holders = |file: &Dataset| file.sources.iter().map(|peer| peer.address).collect();
+        self.have_noted_by(&Vec::from_iter(dataset.files().iter().map(holders))).await
+    }
+
+    /// The same, given the holders of each file.
+    pub(super) async fn have_noted_by(&self, files: &[Vec<SocketAddr>]) -> Result<(), api::Error> {
+        let mut answers = JoinSet::new();
+        for &holder in files.iter().flatten().unique() {
+            let endpoint = self.endpoint.clone();
+            answers.spawn(async move {
+                (calls::ask(&endpoint, holder, &TakeNote, PATIENCE).await == Some(true)).then_some(holder)
+            });
+        }
+        let (mut noted, began) = (HashSet::new(), Instant::now());
+        let each_has = |notes: usize, noted: &HashSet<_>| {
+            let count = |holders: &[_]| holders.iter().filter(|&it| noted.contains(it)).count();
+            files.iter().all(|holders| count(holders) >= notes.min(holders.len()))
+        };
+        while !each_has(WANTED, &noted) {
+            let patience = if each_has(1, &noted) { SHORT_PATIENCE } else { PATIENCE };
+            let Ok(Some(answer)) = timeout_at(began + patience, answers.join_next()).await else { break };
+            noted.extend(answer.ok().flatten());
+        }
+        answers.detach_all();
+        // A holder of an earlier release cannot be asked.
+        if each_has(1, &noted) || !self.ledger.fates(&[], None).await?.has_format_24 {
+            return Ok(());
+        }
+        let message = "no node that holds the dataset could write to its disk just now; try again";
+        Err(api::Error::new(api::Code::Unavailable, message))
+    }
+}
