@@ -3,6 +3,7 @@
 mod ailments;
 mod allotment;
 mod aside;
+mod askers;
 mod backing;
 mod cache;
 mod chores;
@@ -10,6 +11,7 @@ mod content;
 mod copies;
 mod disk;
 mod files;
+mod findings;
 mod history;
 mod lengths;
 mod library;

@@ -4,57 +4,21 @@
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use ledger::Dataset;
-use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, oneshot};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
-use transport::Endpoint;
+use tokio::time::{Instant, timeout_at};
 
 use super::Datasets;
-use crate::calls::{self, Question, Service};
+use super::askers::{PATIENCE, TakeNote};
+use crate::calls;
 
 /// One note would save a file's last copy. A second makes up for the loss of that disk.
 const WANTED: usize = 2;
 /// How long the second is waited for.
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
-/// How long the first is.
-const PATIENCE: Duration = Duration::from_secs(60);
-
-/// The answer says whether the node's note is on its disk, and covers all that the ledger had recorded when it was asked.
-#[derive(Serialize, Deserialize)]
-struct TakeNote;
-
-impl Question for TakeNote {
-    const SERVICE: Service = Service::Note;
-    type Answer = bool;
-}
-
-/// The calls that wait for this node's next sweep. They share its reading and its sync.
-#[derive(Default)]
-pub(super) struct Askers {
-    pub waiting: Mutex<Vec<oneshot::Sender<bool>>>,
-    pub bell: Notify,
-}
-
-impl Askers {
-    pub fn serve(endpoint: &Endpoint) -> Arc<Self> {
-        let askers = Arc::<Self>::default();
-        let this = askers.clone();
-        calls::answer(endpoint, move |TakeNote| {
-            let (sender, noted) = oneshot::channel();
-            this.waiting.lock().push(sender);
-            this.bell.notify_one();
-            async { timeout(PATIENCE, noted).await == Ok(Ok(true)) }
-        });
-        askers
-    }
-}
 
 impl Datasets {
     /// Returns once the holders of a dataset have noted all that the ledger has recorded so far.

@@ -9,12 +9,13 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledger::{Assignments, Condemned, DatasetId, Digest, Error, Fates, Ledger, Lineage};
+use ledger::{Assignments, Condemned, DatasetId, Digest, Error};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::Datasets;
 use super::aside::Aside;
-use super::history::{Note, Provenance};
-use super::{Datasets, Disk};
+use super::findings::Findings;
+use super::history::Note;
 use crate::blocking;
 use crate::variances::KeptVariances;
 
@@ -50,71 +51,6 @@ impl Scope {
             Self::All => true,
             Self::Only(condemned) => condemned.iter().any(matches),
         }
-    }
-}
-
-/// What one sweep leaves to the next.
-#[derive(Default)]
-pub(super) struct Findings {
-    /// What the folder's note says, or would say if the disk had taken it.
-    note: Option<Note>,
-    /// Whether that is a copy.
-    is_copied: bool,
-    /// The node was started with files, and with no note.
-    lacks_note: bool,
-    has_swept: bool,
-    has_files_aside: bool,
-    /// The files whose deletion is believed: this process has saved them or seen them wanted, or it was down meanwhile.
-    erasable: HashSet<Digest>,
-    /// The files that must be set aside before they may be erased.
-    doubtful: HashSet<Digest>,
-    /// The files that the next sweep must ask about.
-    unsettled: HashSet<Digest>,
-}
-
-impl Findings {
-    /// For a node that has saved nothing yet. Blocks.
-    pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
-        if disk.remove_note_if_empty() {
-            return Self::default();
-        }
-        let Some((note, provenance)) = disk.note_file().read() else {
-            return Self { lacks_note: true, ..Self::default() };
-        };
-        if provenance == Provenance::PutBack {
-            ledger.note_copied_folder();
-        }
-        Self { note: Some(note), is_copied: provenance != Provenance::Original, ..Self::default() }
-    }
-
-    /// A folder that has gone back with its note looks like one that has only moved. If the leader's is no copy, it vouches
-    /// for the history.
-    fn went_back(&self, history: Lineage, fates: &Fates) -> bool {
-        self.lacks_note
-            || self.note.as_ref().is_some_and(|note| note.name != history.name())
-            || fates.standing.is_some_and(|it| it.went_back)
-            || self.is_copied && fates.is_from_a_copy
-    }
-
-    /// Takes in the `fates` of those of the files here that were `asked` about, and returns those that are to go.
-    fn judge(&mut self, asked: &[Digest], fates: &Fates) -> Vec<Digest> {
-        let [deleted, unknown] = [&fates.deleted, &fates.unknown].map(HashSet::<&Digest>::from_iter);
-        let carried_out = self.note.as_ref().and_then(|note| note.deletions);
-        // Otherwise a deletion may be that of an old ledger, which lacks a later upload of the same file.
-        let has_missed_deletions = !self.has_swept && carried_out < Some(fates.condemnations);
-        let mut going = Vec::new();
-        for &hash in asked {
-            let is_wanted = !deleted.contains(&hash) && !unknown.contains(&hash);
-            if is_wanted || has_missed_deletions {
-                self.erasable.insert(hash);
-            }
-            if !is_wanted {
-                going.push(hash);
-                self.doubtful
-                    .extend((unknown.contains(&hash) || !self.erasable.contains(&hash)).then_some(hash));
-            }
-        }
-        going
     }
 }
 
