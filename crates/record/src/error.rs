@@ -255,13 +255,20 @@ pub enum Error {
          operator should start them (with an empty folder if the disk is lost) or, if they are gone for good, {RECOVER}"
     )]
     VotersStopped(Vec<SocketAddr>),
-    /// As [`Self::VotersStopped`], but without proof that only a recovery could replace them.
+    /// As [`Self::VotersStopped`], but without proof that they are, or that only a recovery could replace them.
     #[error(
-        "the cluster is waiting for the voters at {0:?}, which are not running and whose disks may hold saved results; an \
-         operator should start them (with an empty folder if the disk is lost). If they are gone for good, see \
-         \"When there is no quorum\" in docs/operations.md"
+        "the cluster is waiting for the voters at {0:?}, whose disks may hold saved results; their machines refuse \
+         connections, so they are not running, or a firewall rejects their port. An operator should open it, or start them \
+         (with an empty folder if the disk is lost). If they are gone for good, see \"When there is no quorum\" in \
+         docs/operations.md"
     )]
     VotersNotRunning(Vec<SocketAddr>),
+    /// A cluster of one has revoked a token in its ledger, and could not note that beside it.
+    #[error(
+        "the token is refused from now on, but an older copy of the ledger would accept it again, because the node's \
+         folder `revoked` cannot be written ({0}); mend that disk, and revoke the token again"
+    )]
+    RevocationUnsaved(String),
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -337,7 +344,7 @@ impl Error {
             }
             Self::BrokenSeal | Self::TooManyUploads { .. } | Self::UpgradeAwaited => "unavailable",
             Self::FirstVotersAwaited(_) | Self::TooFewLogs | Self::RecordFull { .. } => "unavailable",
-            Self::VotersStopped(_) | Self::VotersNotRunning(_) => "unavailable",
+            Self::VotersStopped(_) | Self::VotersNotRunning(_) | Self::RevocationUnsaved(_) => "unavailable",
             Self::OverQuota { .. } | Self::FitsTooLarge { .. } | Self::PartUnread => "over_quota",
             Self::NotFound(_) => "not_found",
             Self::WasRefused(refusal) => refusal.code(),

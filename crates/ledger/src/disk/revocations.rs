@@ -18,8 +18,9 @@ pub fn note(dir: &Path, token: u64) -> io::Result<()> {
     File::open(dir)?.sync_all()
 }
 
-/// Blocks.
+/// It also makes the folder, so that a note needs no room once the disk is full. Blocks.
 pub fn noted(dir: &Path) -> io::Result<Vec<u64>> {
+    drop(fs::create_dir(dir.join(FOLDER)));
     let files = match fs::read_dir(dir.join(FOLDER)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         listing => listing?.collect::<io::Result<Vec<_>>>()?,

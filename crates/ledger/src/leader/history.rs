@@ -5,7 +5,7 @@
 //! See `journal/bugs/history-goes-back.md`.
 
 use record::state::{Command, Key, Lookup, Order};
-use record::{Caller, Role};
+use record::{Caller, Error, Role};
 use tokio::time::sleep;
 
 use super::Office;
@@ -23,13 +23,13 @@ impl Office {
     }
 
     /// In a cluster of one, notes a revocation outside the ledger's file too.
-    pub(super) async fn note_revocation(&self, token: u64) {
-        if self.context.cluster.is_none() {
-            let dir = self.context.dir.clone();
-            if let Ok(Err(error)) = spawn_blocking(move || revocations::note(&dir, token)).await {
-                tracing::warn!(%error, token, "cannot note beside the ledger that a token is revoked");
-            }
+    pub(super) async fn note_revocation(&self, token: u64) -> Option<Result<(), Error>> {
+        if self.context.cluster.is_some() {
+            return Some(Ok(()));
         }
+        let dir = self.context.dir.clone();
+        let noted = spawn_blocking(move || revocations::note(&dir, token)).await.ok()?;
+        Some(noted.map_err(|error| Error::RevocationUnsaved(error.to_string())))
     }
 
     /// Repeats the revocations that were so noted, and that the ledger has lost.

@@ -1,7 +1,8 @@
 //! What a node that waits at the gate tells the operator. Pure.
 //!
 //! A forced recovery gives up data, so it is advised only on evidence that no election can end the wait. Silence is no such
-//! evidence: a voter that does not answer may be slow, or be at work on the far side of a cut.
+//! evidence: a voter that does not answer may be slow, or be at work on the far side of a cut. Nor is a refused connection
+//! from another machine, since a firewall gives the same answer.
 //! See `journal/bugs/harmful-advice.md`.
 
 use std::collections::BTreeSet;
@@ -24,8 +25,9 @@ pub struct Evidence {
 
 impl Evidence {
     fn shows_a_standstill(&self) -> bool {
-        let is_accounted_for = |voter| self.heard.contains(voter) || self.stopped.contains(voter);
-        // A firewall can refuse connections too. So this node must hear a majority, to know that it is not the one cut off.
+        let is_accounted_for = |voter: &SocketAddr| {
+            self.heard.contains(voter) || self.stopped.contains(voter) && voter.ip().is_loopback()
+        };
         let hears_most = 2 * self.voters.intersection(&self.heard).count() > self.voters.len();
         // The voters may be able to elect a leader although a node that is not yet one of them has to wait.
         let is_voter = self.voters.contains(&self.me);
@@ -113,6 +115,14 @@ mod tests {
         };
         assert!(says_stopped(&[1, 2, 3, 4], &[5]));
         assert!(!says_stopped(&[1, 2, 3, 4], &[]) && !says_stopped(&[1, 2], &[3, 4, 5]));
+    }
+
+    #[test]
+    fn a_refusal_by_another_machine_is_no_reason_to_recover() {
+        let (mut evidence, distant) = (round(&[1, 2, 3, 4], &[]), SocketAddr::from(([10, 0, 0, 5], 5)));
+        evidence.voters = evidence.heard.iter().copied().chain([distant]).collect();
+        evidence.stopped.insert(distant);
+        assert!(!advises_recovery(&[&evidence; 100]));
     }
 
     #[test]
