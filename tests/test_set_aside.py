@@ -137,7 +137,8 @@ def put_back(files):
 
 
 @pytest.mark.parametrize("known_as", ["loan", "another's", "last part"])
-def test_older_ledgers_on_all_voters_erase_no_table_that_they_know_as_something_else(known_as):
+@pytest.mark.parametrize("seconds, copies", [(0, 1), (3, 3)])
+def test_older_ledgers_on_all_voters_erase_no_table_that_they_know_as_something_else(known_as, seconds, copies):
     with Nodes(3, seeds=3) as nodes:
         nodes.found()
         path = make_known(nodes, known_as)
@@ -146,12 +147,45 @@ def test_older_ledgers_on_all_voters_erase_no_table_that_they_know_as_something_
         older = ledgers_of(nodes)
         nodes.restart(0, 1, 2)
         make_lasting(nodes, known_as, path)
-        # Each node notes an upload within a second.
-        time.sleep(3)
+        time.sleep(seconds)
         nodes.kill(0, 1, 2)
         put_back(older)
         nodes.restart(0, 1, 2)
-        assert copies_left(nodes, path) == 3
+        assert copies_left(nodes, path) >= copies
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_older_ledgers_erase_no_lent_table_that_a_fit_has_kept(count):
+    with Nodes(count, seeds=count) as nodes:
+        nodes.found()
+        dataset = nodes.request("POST", "/v1/datasets?loan=77", TABLE)["id"]
+        time.sleep(2)
+        for process in nodes.processes.values():
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+        older = ledgers_of(nodes)
+        for process in nodes.processes.values():
+            process.send_signal(signal.SIGCONT)
+        nodes.new_fit(dataset)
+        nodes.kill(*range(count))
+        put_back(older)
+        nodes.restart(*range(count))
+        assert copies_left(nodes, "/v1/loans/77") >= 1
+
+
+@pytest.mark.parametrize("has_an_older_ledger", [False, True])
+def test_a_cluster_of_one_that_grows_sets_files_aside_only_under_an_older_ledger(has_an_older_ledger):
+    with Nodes(3, seeds=1) as nodes:
+        nodes.found()
+        path = make_known(nodes, "loan")
+        older = swap_ledger(nodes, None)
+        if has_an_older_ledger:
+            make_lasting(nodes, "loan", path)
+            nodes.kill(0)
+            put_back({nodes.data(0) / "ledger.redb": older})
+        nodes.seeds = 3
+        nodes.grow_to(0, 1, 2)
+        assert bool(copies_left(nodes, path)) == has_an_older_ledger
 
 
 @pytest.mark.parametrize("known_as", ["loan", "last part"])

@@ -1,6 +1,7 @@
 # Erase only what the ledger says was deleted
 
 > Any other file is set aside for 14 days. That replaces dates in extended attributes, the bookmark, and the list of cut-off uploads.
+> The note has [since](../bugs/late-notes.md) moved into `datasets/` on every node, and is synced before an upload is acknowledged. That has ended several of the costs below.
 
 **The problem.** A node erased every file that the ledger did not name. So any ledger that went back in time destroyed data, unless an exception caught it. The exceptions had grown to four:
 [a date on each copy](../bugs/recovery-erases-files.md), [a note of the history](../bugs/files-of-another-history.md), [a bookmark](../bugs/older-ledger-without-dates.md), and a list of the loans and uploads that a recovery cut off.

@@ -41,7 +41,7 @@ def is_ready(fails_first):
         wait_until(lambda: "copies of 1 files" in str(readiness()), "it to await the copy")
         an_hour_later.touch()
         answer = readiness(15)
-        assert len(list(nodes.directory.glob("node-*/datasets/*"))) == 1
+        assert len(list(nodes.directory.glob("node-*/datasets/" + "?" * 64))) == 1
         return isinstance(answer, dict)
 
 

@@ -25,7 +25,6 @@ def kept(is_rival):
         nodes.restart(2, 3, 4, 5)
         holder = worker_beside(nodes, 2)
         nodes.request("DELETE", f"/v1/datasets/{nodes.upload(sites(42), 2)}", node=2)
-        wait_until((nodes.data(holder) / "datasets.recoveries").exists, "the first sweep")
         survivor = 1 if is_rival else min({2, 3, 4, 5} - {holder})
         nodes.kill(survivor)
         upload_tables(nodes, holder)

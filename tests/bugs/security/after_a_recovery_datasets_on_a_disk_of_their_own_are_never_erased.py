@@ -38,7 +38,7 @@ def is_kept(has_its_own_disk):
         time.sleep(3)
         nodes.request("DELETE", f"/v1/datasets/{later}")
         time.sleep(8)
-        return any(path.read_bytes() == LATER for path in folder.iterdir())
+        return any(path.read_bytes() == LATER for path in folder.glob("?" * 64))
 
 
 assert not is_kept(has_its_own_disk=False), "the control"

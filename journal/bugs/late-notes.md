@@ -1,0 +1,40 @@
+# Last copies were erased, since the note of the history was late, unsynced or in the wrong place
+
+**How it showed.** Found by the independent testing of storage and of operations, and by review.
+
+| Case | What happened |
+|---|---|
+| `lost-data/a_restore_on_three_voters_ignores_the_note_of_a_cluster_of_one` | A member never read a cluster of one's note, and took a missing one for an unchanged history. It erased last copies |
+| `lost-data/older_ledgers_erase_a_dataset_that_was_finished_long_before_the_stop` | Nothing made the holders note an upload's `finish`, for up to ten minutes. Older ledgers then erased every copy |
+| `security/after_a_power_cut_a_cluster_of_one_keeps_deleted_tables` | The note was never synced. An empty one read as another history, so deleted tables stayed for 14 days |
+| `security/a_restored_cluster_of_one_keeps_the_datasets_that_are_deleted_later` | A restore wrote no note, with the same effect |
+
+**Cause.** The note was a by-product of the sweep. Nothing that depended on it waited for it.
+
+**Fix.** There is one note, `datasets/history.txt`, and it is synced.
+
+- The first file that is saved in a folder begins it, also in a restore. So files without a note are always set aside. `cholla init --from` renames the history in it, and keeps its mark.
+- Before a dataset is acknowledged, the node that took the request asks its holders to sweep (`node/src/datasets/noting.rs`). It waits for two notes of each file, or for one if the second takes over 2 s.
+  With none it refuses. That covers uploads, parts, a `finish`, listed sites and maps. A fit that keeps a lent dataset asks too, but stands whatever the answer.
+- Earlier releases' notes are read in both their places.
+
+| Option | Why not |
+|---|---|
+| Keep the note beside `datasets/` | It would go back with the ledger if `datasets/` has its own disk, and be lost if only that folder is kept |
+| Send the new mark to the holders | A holder must first ask whether its old mark still holds, or it would write over the evidence |
+| Have `finish` only order a sweep | That leaves a window, and wakes every member |
+| Write the note in place, with one sync | An older note that is copied over it would not show (below) |
+
+**Cost.** An upload waits for one more reading of the ledger and two syncs, and for two more if the folder was empty. Amid an upgrade, holders of the earlier release cannot be asked, and the old window stays.
+
+## Whole folders
+
+If a folder goes back together with its note, its bytes are those of a sound folder of that time. But a folder that is restored file by file is made of other *files*.
+So the note records its own inode and time of birth, as the ledger's file does, and its folder's. A node sets its files aside if its note is a copy, and the leader was started on a copy too.
+Without the second condition, every node that is moved by copying would keep deleted tables for 14 days. A cluster that is copied as a whole still does, since nothing tells that from a rollback.
+
+**Still open** (`lost-data/a_disk_that_is_rolled_back_erases_a_table_that_was_acknowledged_since`): a rollback of the block devices under all voters and holders. It keeps every inode and date, so each node sees exactly what it would see after a long stop.
+The only rule that would cover it is to set files aside after every stop of the whole cluster, and then no deletion within 14 days of one would erase anything.
+Also, a holder misses the signs if it first starts after the leader has been restarted once more.
+
+**Tests.** The cases above, `lost-data/whole_older_folders_erase_a_table_that_was_acknowledged_since`, `test_set_aside.py`, and the simulator's `older_ledgers`.
