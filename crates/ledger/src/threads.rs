@@ -35,12 +35,24 @@ mod real {
 }
 
 #[cfg(simulated)]
-mod simulated {
+pub mod simulated {
+    //! What stands in for threads in the simulator.
+
+    use std::cell::Cell;
     use std::{io, time::Duration};
 
     use tokio::runtime::Handle;
     use tokio::sync::mpsc::Receiver;
     use tokio::task::JoinHandle;
+
+    thread_local! {
+        static SYNC_DELAY: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    }
+
+    /// Each write to the ledger's file that begins from now on takes this much longer.
+    pub fn delay_syncs(delay: Duration) {
+        SYNC_DELAY.set(delay);
+    }
 
     /// A node that is killed meanwhile has not done the work.
     async fn wait_for_the_disk() {
@@ -48,6 +60,7 @@ mod simulated {
         tokio::time::sleep(Duration::from_millis(rand::random_range(0..longest))).await;
     }
 
+    /// Does the work all at once, a moment later.
     pub fn spawn_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
         let is_a_node = transport::simulated::is_running_a_machine();
         tokio::spawn(async move {
@@ -67,12 +80,16 @@ mod simulated {
         Ok(())
     }
 
+    /// Also lets the time pass that the disk will take over them.
     pub async fn next_jobs<T>(queue: &mut Receiver<T>, jobs: &mut Vec<T>) -> bool {
         if Handle::try_current().is_err() {
             return super::real::next_jobs(queue, jobs).await;
         }
         let has_jobs = queue.recv_many(jobs, queue.max_capacity()).await > 0;
         wait_for_the_disk().await;
+        if !SYNC_DELAY.get().is_zero() {
+            tokio::time::sleep(SYNC_DELAY.get()).await;
+        }
         has_jobs
     }
 }

@@ -3,6 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+#[cfg(simulated)]
+use ledger::simulated::spawn_blocking;
+#[cfg(not(simulated))]
+use tokio::task::spawn_blocking;
+
 use super::watchdog::{Job, RUN};
 
 /// Runs slow work off the threads that serve sockets. That of a run is [watched](super::watchdog).
@@ -11,7 +16,7 @@ pub(crate) async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send 
 }
 
 async fn pooled<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
+    match spawn_blocking(work).await.map_err(tokio::task::JoinError::try_into_panic) {
         Ok(done) => done,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down.
@@ -28,6 +33,10 @@ pub(crate) async fn interruptible<T: Send + 'static>(work: impl FnOnce() -> T + 
 /// what others free of a thread's memory while that thread sleeps, as those of a pool do.
 async fn as_a_job<T: Send + 'static>(work: impl FnOnce(Arc<AtomicBool>) -> T + Send + 'static) -> T {
     let guard = StopWhenDropped::default();
+    if cfg!(simulated) {
+        let stop = guard.flag();
+        return pooled(|| work(stop)).await;
+    }
     let (stop, runtime) = (guard.flag(), tokio::runtime::Handle::current());
     let job = Job::new(RUN.try_with(|&run| run).ok(), guard.flag());
     let thread = move || {

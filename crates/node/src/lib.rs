@@ -34,6 +34,8 @@ pub mod requests;
 pub(crate) mod secrets;
 mod seeds;
 pub(crate) mod shares;
+#[cfg(simulated)]
+pub mod simulated;
 mod speed;
 mod startup;
 mod tile_maps;

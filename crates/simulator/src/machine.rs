@@ -7,13 +7,16 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ledger::{ClusterId, Config, Credential, Folder, Launch, Ledger, Seeds};
+use node::simulated::Files;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, advance, sleep};
 use transport::{Endpoint, Secret, simulated};
 
 use crate::clients::keep_busy;
+use crate::disk::{Disk, Fault};
 use crate::history::history;
+use crate::tables;
 
 pub struct Machine {
     pub number: usize,
@@ -21,6 +24,9 @@ pub struct Machine {
     pub dir: PathBuf,
     pub build: String,
     pub is_paused: bool,
+    pub disk: Disk,
+    /// How much longer than usual each sync of the ledger takes.
+    pub sync_delay: Duration,
     process: Option<Process>,
 }
 
@@ -28,27 +34,47 @@ pub struct Machine {
 struct Process {
     runtime: Runtime,
     ledger: Arc<OnceLock<Ledger>>,
+    files: Arc<OnceLock<Files>>,
     writes: Arc<AtomicU64>,
 }
 
 impl Machine {
     pub fn new(number: usize, address: SocketAddr, dir: PathBuf) -> Self {
-        Self { number, address, dir, build: "first".into(), is_paused: false, process: None }
+        let (disk, sync_delay) = (Disk::new(dir.with_extension("limbo")), Duration::ZERO);
+        Self {
+            number,
+            address,
+            dir,
+            build: "first".into(),
+            is_paused: false,
+            disk,
+            sync_delay,
+            process: None,
+        }
     }
 
-    pub fn start(&mut self, cluster: ClusterId, config: Config) {
+    /// A node that `keeps_files` gets a load of real [tables], and any other one of the ledger's own calls.
+    pub fn start(&mut self, cluster: ClusterId, config: Config, keeps_files: bool) {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
-        let process = Process { runtime, ledger: Arc::default(), writes: Arc::default() };
+        let process =
+            Process { runtime, ledger: Arc::default(), files: Arc::default(), writes: Arc::default() };
         let (number, address, dir) = (self.number, self.address, self.dir.clone());
-        let (started, writes) = (process.ledger.clone(), process.writes.clone());
+        let (started, files, writes) =
+            (process.ledger.clone(), process.files.clone(), process.writes.clone());
         process.runtime.spawn(async move {
             let launch = Launch { credential: Credential::Key(cluster), seeds: Seeds::Others, address };
             let folder = Folder::open(&dir, launch).await.unwrap();
             let secret = Secret::new("the secret of the simulation").unwrap().for_cluster(cluster.0);
             let endpoint = Endpoint::bind(address, None, secret).await.unwrap();
-            let ledger = Ledger::start(config, endpoint, folder).await.unwrap();
+            let ledger = Ledger::start(config, endpoint.clone(), folder).await.unwrap();
             history().disks.insert(number, ledger.disk());
-            keep_busy(started.get_or_init(|| ledger).clone(), writes).await;
+            let ledger = started.get_or_init(|| ledger).clone();
+            if keeps_files {
+                let files = files.get_or_init(|| Files::start(&dir, ledger.clone(), endpoint));
+                tables::keep_busy(&ledger, files, &writes).await;
+            } else {
+                keep_busy(ledger, writes).await;
+            }
         });
         self.process = Some(process);
     }
@@ -56,7 +82,10 @@ impl Machine {
     pub fn kill(&mut self) {
         let process = self.process.take();
         self.is_paused = false;
-        simulated::on(self.address.ip(), || drop(process));
+        // Otherwise it would close its files in good order.
+        self.disk.fault = Some((Fault::Halt, 0));
+        self.disk.during(|| simulated::on(self.address.ip(), || drop(process)));
+        self.disk.mend();
     }
 
     pub fn is_running(&self) -> bool {
@@ -65,6 +94,10 @@ impl Machine {
 
     pub fn ledger(&self) -> Option<&Ledger> {
         self.process.as_ref()?.ledger.get()
+    }
+
+    pub fn files(&self) -> Option<&Files> {
+        self.process.as_ref()?.files.get()
     }
 
     /// How many writes its process has acknowledged.
@@ -77,7 +110,7 @@ impl Machine {
     }
 
     /// Runs its tasks for this long, by the runtime's own clock. That first catches up with any pause.
-    pub fn run_for(&self, time: Duration) {
+    pub fn run_for(&mut self, time: Duration) {
         let Some(process) = self.process.as_ref().filter(|_| !self.is_paused) else { return };
         let _span = tracing::error_span!("node", n = self.number).entered();
         let running = async {
@@ -87,6 +120,7 @@ impl Machine {
             }
             sleep(time).await;
         };
-        simulated::on(self.address.ip(), || process.runtime.block_on(running));
+        ledger::simulated::delay_syncs(self.sync_delay);
+        self.disk.during(|| simulated::on(self.address.ip(), || process.runtime.block_on(running)));
     }
 }

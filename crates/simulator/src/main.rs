@@ -2,17 +2,19 @@
 //!
 //! | Module | Subject |
 //! |---|---|
-//! | `system` | the clocks and the chance that all code in this program gets |
+//! | `system`, `disk` | the clocks, the chance and the disks that all code in this program gets |
 //! | `history` | what clients were told, and what the cluster must therefore say |
-//! | `clients` | the load on each node |
+//! | `clients`, `tables` | the load on each node: on its ledger, or on its files |
 //! | `machine`, `world` | one node, and all of them with the faults that can befall them |
 //! | `scenes` | which faults a seed gets, and in what order |
 
 mod clients;
+mod disk;
 mod history;
 mod machine;
 mod scenes;
 mod system;
+mod tables;
 mod world;
 
 use std::ops::Range;

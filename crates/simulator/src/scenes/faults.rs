@@ -2,12 +2,13 @@
 
 use rand::{random, random_range};
 
+use crate::disk::Fault;
 use crate::world::{Node, OldFile, World, any, shuffled};
 
 /// Long enough for a silent voter to lose its seat.
 const SEAT_LOST: u64 = 25_000;
 
-/// Any faults of processes and links, and between two healings at most one of a disk or an address.
+/// Any faults of processes, links and power, and between two healings at most one of a disk or an address.
 pub fn random_faults(world: &mut World) {
     world.found(any(&[3, 3, 4, 5, 6]));
     for _ in 0..random_range(1..3) {
@@ -33,7 +34,7 @@ pub fn random_faults(world: &mut World) {
     }
 }
 
-/// A few faults of processes and links, amid whatever the cluster is doing.
+/// A few faults of processes, links and power, amid whatever the cluster is doing.
 pub fn jostle(world: &mut World) {
     for _ in 0..random_range(0..4) {
         world.linger(6000);
@@ -45,7 +46,7 @@ pub fn jostle(world: &mut World) {
 fn disturb(world: &mut World) {
     let nodes = shuffled(&world.members);
     let (node, some) = (nodes[0], &nodes[..random_range(1..nodes.len())]);
-    match random_range(0..13) {
+    match random_range(0..15) {
         0 | 1 => world.kill(&[node]),
         2 => world.start(some),
         3 => world.restart(&[node]),
@@ -57,6 +58,8 @@ fn disturb(world: &mut World) {
         9 => world.slow_down(node, any(&[200, 900, 3000])),
         10 => world.mend_the_network(),
         11 => world.upgrade(node),
+        12 => world.slow_down_syncs(node, any(&[200, 900, 3000])),
+        13 => world.plant(node, Fault::Halt, 30),
         _ => {
             world.set_paused(node, true);
             world.linger(10_000);

@@ -3,6 +3,7 @@
 //! Faults at random seldom line up so as to need the gate or an objection, so most scenes are aimed at one rule. Each stays
 //! within what `docs/promises.md` and `docs/operations.md` promise, and the cluster is [healed](World::heal) after it.
 
+mod disks;
 mod faults;
 mod recoveries;
 
@@ -14,8 +15,7 @@ macro_rules! scenes {
     ($($module:ident::$scene:ident,)*) => { [$((stringify!($scene), $module::$scene)),*] };
 }
 
-/// A new scene takes the place of a `random_faults`, so that the other seeds keep theirs.
-const SCENES: [Scene; 20] = scenes![
+const SCENES: [Scene; 24] = scenes![
     faults::random_faults,
     faults::random_faults,
     faults::random_faults,
@@ -36,6 +36,10 @@ const SCENES: [Scene; 20] = scenes![
     recoveries::needless_recovery,
     recoveries::lost_recovery,
     recoveries::refused_recovery_of_a_working_cluster,
+    recoveries::stop_at_the_advice,
+    disks::failed_syncs,
+    disks::tables_on_bad_disks,
+    disks::older_ledgers,
 ];
 
 pub fn of(seed: u64) -> Scene {

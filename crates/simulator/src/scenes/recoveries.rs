@@ -106,6 +106,28 @@ pub fn recovery_from_a_short_log(world: &mut World) {
     jostle(world);
 }
 
+/// The recovered node has a slow disk, and all are stopped as soon as it names the longer log. It must still wait for that one.
+pub fn stop_at_the_advice(world: &mut World) {
+    let [behind, longer, lost] = stop_with_one_behind(world);
+    world.lose(&[lost]);
+    let spare = world.spares()[0];
+    world.recover(&[behind, spare]);
+    world.start(&[behind]);
+    world.pass(1000);
+    world.slow_down_syncs(behind, any(&[200, 1000, 5000]));
+    world.start(&[longer]);
+    world.until("a recovery named a longer log", |world| {
+        matches!(world.outage(behind), Some(Error::LongerLog(_)))
+    });
+    world.cut_the_power(&[behind, longer]);
+    world.mend_the_disks();
+    world.start(&[behind, spare]);
+    world.pass(random_range(8000..15_000));
+    let named = advice(world, behind);
+    world.recover(&voters_beside(named, &[behind, spare]));
+    start_recovery(world, named);
+}
+
 /// Two survivors are both recovered, in either order. The longer log must win.
 pub fn rival_recoveries(world: &mut World) {
     let [behind, longer, lost] = stop_with_one_behind(world);

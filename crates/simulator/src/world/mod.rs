@@ -1,5 +1,7 @@
 //! The machines, the passing of time, and all that a fault or an operator can do to them.
 
+mod disks;
+
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Seek};
@@ -35,6 +37,8 @@ pub struct World {
     pub seeds: Vec<Node>,
     /// Log entries between snapshots. A former voter erases its log after an eighth of that.
     pub snapshot_every: u64,
+    /// Whether the nodes keep real files, and get a load of [tables](crate::tables).
+    pub keeps_files: bool,
     addresses_given: u8,
     /// The machine that has [moved at any time](Self::readdress_at_any_time) since the last healing, and the address that it had.
     moved: Option<(Node, SocketAddr)>,
@@ -71,6 +75,7 @@ impl World {
             members: Vec::new(),
             seeds: vec![0, 1, 2],
             snapshot_every: any(&[32, 8192]),
+            keeps_files: false,
             addresses_given: MACHINES as u8,
             moved: None,
         }
@@ -79,7 +84,8 @@ impl World {
     pub fn pass(&mut self, millis: u64) {
         for _ in 0..millis.div_ceil(TICK.as_millis() as u64) {
             simulated::deliver();
-            self.machines.iter().for_each(|machine| machine.run_for(TICK));
+            self.machines.iter_mut().for_each(|machine| machine.run_for(TICK));
+            self.kill(&Vec::from_iter((0..MACHINES).filter(|&node| self.machines[node].disk.has_halted())));
             system::advance(TICK);
         }
     }
@@ -219,6 +225,7 @@ impl World {
     pub fn heal(&mut self) {
         tell("heal");
         *conditions() = Conditions::default();
+        self.mend_the_disks();
         let members = self.members.clone();
         members.iter().for_each(|&node| self.machines[node].is_paused = false);
         self.start(&members);
@@ -226,6 +233,7 @@ impl World {
         self.moved = None;
         self.until("the voters were in place", |world| world.is_settled());
         self.audit(any(&members));
+        self.expect_sound_ledgers();
     }
 
     fn is_settled(&mut self) -> bool {
@@ -263,7 +271,7 @@ impl World {
             let profile = Profile { threads: 1, memory: 1 << 30, build, ..Profile::default() };
             let config = Config::new(self.addresses(&self.seeds), profile);
             let config = Config { snapshot_every: self.snapshot_every, shelve_bytes: 1 << 10, ..config };
-            self.machines[node].start(self.cluster, config);
+            self.machines[node].start(self.cluster, config, self.keeps_files);
             self.linger(300);
         }
     }
@@ -277,6 +285,9 @@ impl World {
             let is_dark = random() && conditions().dark.insert(self.ip(node));
             tell(format_args!("{} {node}", if is_dark { "unplug" } else { "kill" }));
             self.machines[node].kill();
+            if is_dark {
+                self.machines[node].disk.lose_power();
+            }
         }
     }
 
@@ -345,6 +356,7 @@ impl World {
     pub fn wipe(&mut self, node: Node) {
         self.kill(&[node]);
         tell(format_args!("wipe {node}"));
+        self.machines[node].disk.take_all_for_synced();
         drop(fs::remove_dir_all(&self.machines[node].dir));
     }
 
@@ -358,6 +370,7 @@ impl World {
     pub fn roll_back(&mut self, node: Node, old: &OldFile, in_place: bool) {
         self.kill(&[node]);
         tell(format_args!("give {node} its old file{}", if in_place { ", in place" } else { "" }));
+        self.machines[node].disk.take_all_for_synced();
         let target = if in_place { self.file(node) } else { self.file(node).with_extension("old") };
         fs::create_dir_all(&self.machines[node].dir).unwrap();
         fs::write(&target, &old.0).and_then(|()| fs::rename(target, self.file(node))).unwrap();
@@ -386,6 +399,7 @@ impl World {
         // No two commands are given in the same millisecond.
         self.pass(10);
         tell(format_args!("recover on {} for {voters:?}", voters[0]));
+        self.machines[voters[0]].disk.take_all_for_synced();
         ledger::force_recovery(&self.machines[voters[0]].dir, &self.addresses(voters)).unwrap();
         let new = Vec::from_iter(voters.iter().filter(|voter| !self.members.contains(voter)));
         self.members.extend(new);

@@ -1,0 +1,81 @@
+//! Disks that fail, and power that goes, between any two calls.
+
+use rand::{random, random_range};
+
+use crate::disk::Fault;
+use crate::tables::tables;
+use crate::world::{World, any, shuffled};
+
+/// Syncs fail on some voters, which go on. Later all machines lose their caches.
+pub fn failed_syncs(world: &mut World) {
+    world.found(any(&[3, 3, 5]));
+    for _ in 0..random_range(2..5) {
+        let nodes = shuffled(&world.members);
+        for &node in &nodes[..random_range(1..=nodes.len())] {
+            world.plant(
+                node,
+                any(&[Fault::FailedSync, Fault::FailedSync, Fault::FailedCall, Fault::Halt]),
+                12,
+            );
+        }
+        world.pass(random_range(4000..9000));
+        if random() {
+            world.heal();
+        }
+        world.cut_the_power(&nodes);
+        world.heal();
+    }
+}
+
+/// Tables come and go while disks fail. No acknowledged one may lack a copy, and in the end no deleted one may have any.
+pub fn tables_on_bad_disks(world: &mut World) {
+    world.keeps_files = true;
+    world.found(any(&[3, 3, 4]));
+    for _ in 0..random_range(4..12) {
+        let nodes = shuffled(&world.members);
+        let some = &nodes[..random_range(1..=nodes.len())];
+        let fault = any(&[Fault::FailedSync, Fault::FailedCall, Fault::ReadOnly, Fault::Halt, Fault::Halt]);
+        some.iter().for_each(|&node| world.plant(node, fault, 80));
+        world.linger(5000);
+        if rand::random_ratio(1, 3) {
+            world.cut_the_power(&nodes);
+        }
+        world.expect_copies();
+        world.heal();
+    }
+    world.delete_all_tables();
+    world.cut_the_power(&world.members.clone());
+    world.heal();
+    world.delete_all_tables();
+    world.expect_nothing_set_aside();
+}
+
+/// The power goes just as a table is acknowledged, and all voters get ledgers from before that. Those know the table only as
+/// another owner's, who deletes it. Disks may fail while it is being set aside.
+pub fn older_ledgers(world: &mut World) {
+    const TABLE: u32 = 0;
+    (world.keeps_files, tables().is_idle) = (true, true);
+    world.found(3);
+    let nodes = world.members.clone();
+    if random() {
+        world.upload(TABLE);
+        world.linger(5000);
+    }
+    let older = Vec::from_iter(nodes.iter().map(|&node| world.copy_file(node)));
+    world.upload(TABLE);
+    world.cut_the_power(&nodes);
+    nodes.iter().zip(&older).for_each(|(&node, file)| world.roll_back(node, file, true));
+    tables().kept.clear();
+    for _ in 0..random_range(0..4) {
+        world.start(&nodes);
+        world.linger(1000);
+        let fault = any(&[Fault::FailedCall, Fault::ReadOnly, Fault::Halt]);
+        nodes.iter().for_each(|&node| world.plant(node, fault, 100));
+        world.linger(6000);
+        world.cut_the_power(&nodes);
+    }
+    world.heal();
+    world.delete_all_tables();
+    world.cut_the_power(&nodes);
+    world.expect_set_aside(TABLE);
+}
