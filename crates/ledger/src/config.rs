@@ -23,6 +23,8 @@ pub struct Config {
     pub queue_bytes: u64,
     /// What one analyst's optimized fits may take there, with their options and results.
     pub fit_bytes: u64,
+    /// What a backup may take in memory, if the disk is full.
+    pub backup_bytes: u64,
     /// Log entries between snapshots.
     pub snapshot_every: u64,
     /// Bytes of requests and answers between snapshots, if that comes sooner.
@@ -46,6 +48,7 @@ impl Config {
             queue_limit: 8192,
             queue_bytes: 32 << 20,
             fit_bytes: 64 << 20,
+            backup_bytes: 256 << 20,
             snapshot_every: 8192,
             snapshot_bytes: 32 << 20,
             shelve_bytes: 1 << 20,
