@@ -9,6 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use ptg::Handover;
 use serde::{Deserialize, Serialize};
 use transport::Peer;
@@ -709,7 +710,8 @@ pub struct Assignments {
 pub struct Condemned(u32, u32);
 
 impl Condemned {
-    pub(crate) fn new(file: &Digest, dataset: Option<DatasetId>) -> Self {
+    /// A file may be condemned without a dataset, as a part is.
+    pub fn new(file: &Digest, dataset: Option<DatasetId>) -> Self {
         Self(u32::from_le_bytes(std::array::from_fn(|byte| file[byte])), dataset.unwrap_or(0) as u32)
     }
 
@@ -739,6 +741,35 @@ pub struct Fates {
     pub has_format_24: bool,
     /// The leader was started on a copy of its folder, which may be an old one.
     pub is_from_a_copy: bool,
+}
+
+/// What nodes often need of the [`Status`]. Its length does not grow with the cluster.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Overview {
+    /// How many there are.
+    pub members: usize,
+    /// As [`Status::voters`].
+    pub voters: Vec<SocketAddr>,
+    /// The build that all members run. There is none amid an upgrade.
+    pub build: Option<String>,
+    /// How many fits have a run under way.
+    pub running_fits: usize,
+}
+
+impl Overview {
+    /// `runs` has the fit of each run.
+    pub fn of<'a>(
+        members: impl ExactSizeIterator<Item = &'a Member>,
+        voters: Vec<SocketAddr>,
+        runs: impl Iterator<Item = FitId>,
+    ) -> Self {
+        Self {
+            members: members.len(),
+            voters,
+            build: members.map(|member| &member.profile.build).all_equal_value().ok().cloned(),
+            running_fits: runs.unique().count(),
+        }
+    }
 }
 
 /// How far the record's history has come.

@@ -38,6 +38,8 @@ pub enum Fault {
 pub struct Disk {
     /// What is to go wrong, and after how many more of the calls that it can befall.
     pub fault: Option<(Fault, u32)>,
+    /// Whether the fault befalls only the folders of the datasets, as if they had a disk of their own.
+    pub spares_the_ledger: bool,
     /// By inode.
     unsynced_files: BTreeMap<u64, UnsyncedFile>,
     /// The oldest first. They reach the disk in that order, as through a journal.
@@ -101,7 +103,7 @@ impl Disk {
     }
 
     pub fn mend(&mut self) {
-        self.fault = None;
+        (self.fault, self.spares_the_ledger) = (None, false);
     }
 
     /// The disk keeps any of the dirty blocks, and the oldest few changes of names.
@@ -123,8 +125,13 @@ impl Disk {
         self.unsynced_names.clear();
     }
 
-    /// Counts a call, and returns whether it is to fail.
-    fn strikes(&mut self, is_sync: bool) -> Option<Fault> {
+    /// Counts a call on the file at this `path`, and returns whether it is to fail.
+    fn strikes(&mut self, path: &Path, is_sync: bool) -> Option<Fault> {
+        let is_of_a_dataset =
+            || fs::read_link(path).unwrap_or(path.into()).to_string_lossy().contains("/datasets");
+        if self.spares_the_ledger && !self.has_halted() && !is_of_a_dataset() {
+            return None;
+        }
         let (fault, calls) =
             self.fault.as_mut().filter(|(fault, _)| is_sync || *fault != Fault::FailedSync)?;
         if *calls > 0 {
@@ -136,13 +143,13 @@ impl Disk {
         Some(fault)
     }
 
-    fn admit(&mut self) -> io::Result<()> {
-        self.strikes(false).map_or(Ok(()), |_| Err(io::Error::from_raw_os_error(libc::EROFS)))
+    fn admit(&mut self, path: &Path) -> io::Result<()> {
+        self.strikes(path, false).map_or(Ok(()), |_| Err(io::Error::from_raw_os_error(libc::EROFS)))
     }
 
     /// Comes before a write of these `bytes` of a file.
     pub fn write(&mut self, descriptor: RawFd, bytes: Range<u64>) -> io::Result<()> {
-        self.admit()?;
+        self.admit(&path_of(descriptor))?;
         // A copy of the descriptor would share the file's lock, and keep it after the process has gone.
         let open = || File::options().read(true).write(true).open(path_of(descriptor)).unwrap();
         let entry = self.unsynced_files.entry(fs::metadata(path_of(descriptor))?.ino());
@@ -161,7 +168,7 @@ impl Disk {
 
     /// Comes before a call that gives or takes away these `names`.
     pub fn rename(&mut self, names: &[&Path]) -> io::Result<()> {
-        self.admit()?;
+        self.admit(names[0])?;
         let mut keep = |name: &Path| {
             self.names_given += 1;
             let former = self.limbo.join(self.names_given.to_string());
@@ -174,7 +181,8 @@ impl Disk {
 
     /// That of a file does nothing for its name.
     pub fn sync(&mut self, descriptor: RawFd) -> io::Result<()> {
-        let (fault, inode) = (self.strikes(true), fs::metadata(path_of(descriptor))?.ino());
+        let (fault, inode) =
+            (self.strikes(&path_of(descriptor), true), fs::metadata(path_of(descriptor))?.ino());
         if let Some(UnsyncedFile { blocks, .. }) =
             self.unsynced_files.get_mut(&inode).filter(|_| fault != Some(Fault::Halt))
         {

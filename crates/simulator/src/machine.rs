@@ -24,6 +24,7 @@ pub struct Machine {
     pub dir: PathBuf,
     pub build: String,
     pub is_paused: bool,
+    pub has_clients: bool,
     pub disk: Disk,
     /// How much longer than usual each sync of the ledger takes.
     pub sync_delay: Duration,
@@ -47,6 +48,7 @@ impl Machine {
             dir,
             build: "first".into(),
             is_paused: false,
+            has_clients: true,
             disk,
             sync_delay,
             process: None,
@@ -61,6 +63,7 @@ impl Machine {
         let (number, address, dir) = (self.number, self.address, self.dir.clone());
         let (started, files, writes) =
             (process.ledger.clone(), process.files.clone(), process.writes.clone());
+        let has_clients = self.has_clients;
         process.runtime.spawn(async move {
             let launch = Launch { credential: Credential::Key(cluster), seeds: Seeds::Others, address };
             let folder = Folder::open(&dir, launch).await.unwrap();
@@ -72,7 +75,7 @@ impl Machine {
             if keeps_files {
                 let files = files.get_or_init(|| Files::start(&dir, ledger.clone(), endpoint));
                 tables::keep_busy(&ledger, files, &writes).await;
-            } else {
+            } else if has_clients {
                 keep_busy(ledger, writes).await;
             }
         });

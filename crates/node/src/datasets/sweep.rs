@@ -84,17 +84,13 @@ impl Datasets {
         let (aside, mut findings) =
             (blocking(move || Aside::of(&disk)).await, take(&mut *self.first_findings.lock()));
         let (mut scope, mut askers, mut retry) = (Scope::All, Vec::new(), SOON);
-        let (mut seen, mut swept_all) = (((None, None), 0), Instant::now());
+        let (mut seen, mut all_are_due) = (((None, None), 0), Instant::now());
         loop {
             let now = assignments.borrow_and_update().clone();
-            let (place, rest) =
-                (
-                    (now.me, self.ledger.lineage()),
-                    |it: &Findings| if it.has_files_aside { WATCHFUL } else { ROUTINE },
-                );
+            let place = (now.me, self.ledger.lineage());
             scope.widen(&now, seen.1);
-            if place != seen.0 || swept_all.elapsed() >= rest(&findings) {
-                (scope, swept_all) = (Scope::All, Instant::now());
+            if place != seen.0 || Instant::now() >= all_are_due {
+                (scope, all_are_due) = (Scope::All, Instant::now() + self.ledger.between_chores(ROUTINE));
             }
             seen = (place, now.condemnations);
             askers.append(&mut self.askers.waiting.lock());
@@ -116,7 +112,10 @@ impl Datasets {
                 scope = Scope::Only(Vec::new());
             }
             let is_done = is_covered && findings.unsettled.is_empty();
-            let next = if is_done { swept_all + rest(&findings) } else { Instant::now() + retry };
+            if findings.has_files_aside {
+                all_are_due = all_are_due.min(Instant::now() + self.ledger.between_chores(WATCHFUL));
+            }
+            let next = if is_done { all_are_due } else { Instant::now() + self.ledger.between_chores(retry) };
             // An outage of the ledger ends soon, and a disk's may not.
             retry = if has_ended && !is_done { LONGEST_RETRY.min(2 * retry) } else { SOON };
             let is_due = |now: &Assignments| ((now.me, self.ledger.lineage()), now.condemnations) != seen;
@@ -228,5 +227,24 @@ impl Datasets {
                 ..Findings::default()
             };
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sweep_asks_about_all_files_only_if_it_has_missed_a_condemnation() {
+        let latest_condemned = [3, 2].map(|file| Condemned::new(&[file; 32], None)).into();
+        let now = Assignments { condemnations: 3, latest_condemned, ..Assignments::default() };
+        let asked_about = |seen| {
+            let mut scope = Scope::Only(Vec::new());
+            scope.widen(&now, seen);
+            Vec::from_iter((1..=4).filter(|&file| scope.has(|it| it.matches_file(&[file; 32]))))
+        };
+        assert_eq!([3, 2, 1].map(asked_about), [vec![], vec![3], vec![2, 3]]);
+        // The second is what a history that has gone back looks like.
+        assert_eq!([0, 4].map(asked_about), [[1, 2, 3, 4]; 2]);
     }
 }

@@ -35,16 +35,29 @@ pub fn tables_on_bad_disks(world: &mut World) {
         let nodes = shuffled(&world.members);
         let some = &nodes[..random_range(1..=nodes.len())];
         let fault = any(&[Fault::FailedSync, Fault::FailedCall, Fault::ReadOnly, Fault::Halt, Fault::Halt]);
-        some.iter().for_each(|&node| world.plant(node, fault, 80));
+        if rand::random_ratio(1, 3) {
+            some.iter().for_each(|&node| world.plant(node, fault, 80));
+        } else {
+            some.iter().for_each(|&node| world.plant_among_the_datasets(node, fault, 20));
+        }
         world.linger(5000);
         if rand::random_ratio(1, 3) {
             world.cut_the_power(&nodes);
         }
         world.expect_copies();
         world.heal();
+        // A folder without files has no note, so its next file is a special case.
+        if rand::random_ratio(1, 3) {
+            world.delete_all_tables();
+            world.restart(&nodes);
+            tables().kept.clear();
+            tables().is_idle = false;
+        }
     }
     world.delete_all_tables();
     world.cut_the_power(&world.members.clone());
+    // An upload may have been acknowledged after its dataset was listed and deleted.
+    tables().kept.clear();
     world.heal();
     world.delete_all_tables();
     world.expect_nothing_set_aside();
@@ -68,9 +81,9 @@ pub fn older_ledgers(world: &mut World) {
     tables().kept.clear();
     for _ in 0..random_range(0..4) {
         world.start(&nodes);
-        world.linger(1000);
+        world.linger(100);
         let fault = any(&[Fault::FailedCall, Fault::ReadOnly, Fault::Halt]);
-        nodes.iter().for_each(|&node| world.plant(node, fault, 100));
+        nodes.iter().for_each(|&node| world.plant_among_the_datasets(node, fault, 12));
         world.linger(6000);
         world.cut_the_power(&nodes);
     }

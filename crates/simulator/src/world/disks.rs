@@ -31,6 +31,12 @@ impl World {
         }
     }
 
+    /// The same, but it counts and befalls only calls on the files of datasets.
+    pub fn plant_among_the_datasets(&mut self, node: Node, fault: Fault, most: u32) {
+        self.plant(node, fault, most);
+        self.machines[node].disk.spares_the_ledger = true;
+    }
+
     pub fn mend_the_disks(&mut self) {
         for machine in &mut self.machines {
             machine.disk.mend();
