@@ -100,21 +100,21 @@ impl Crowd {
     }
 
     /// Returns how many offices were begun meanwhile.
-    fn pass(&self, seconds: u64) -> usize {
-        let leading = || Vec::from_iter((0..self.0.len()).map(|node| self.leads(node)));
-        let (mut before, mut begun) = (leading(), 0);
+    fn pass(&mut self, seconds: u64) -> usize {
+        let leading = |crowd: &Self| Vec::from_iter((0..crowd.0.len()).map(|node| crowd.leads(node)));
+        let (mut before, mut begun) = (leading(self), 0);
         for _ in 0..seconds * 1000 / TICK.as_millis() as u64 {
             simulated::deliver();
-            self.0.iter().for_each(|machine| machine.run_for(TICK));
+            self.0.iter_mut().for_each(|machine| machine.run_for(TICK));
             system::advance(TICK);
-            let now = leading();
+            let now = leading(self);
             begun += now.iter().zip(&before).filter(|&(&now, &before)| now && !before).count();
             before = now;
         }
         begun
     }
 
-    fn spell(&self, what: &str) -> Spell {
+    fn spell(&mut self, what: &str) -> Spell {
         drop(simulated::take_segment_counts());
         let offices_begun = self.pass(SPELL);
         let most = simulated::take_segment_counts().into_values().max().unwrap_or(0);
@@ -123,7 +123,7 @@ impl Crowd {
         spell
     }
 
-    fn until_led(&self, what: &str, most_seconds: u64) {
+    fn until_led(&mut self, what: &str, most_seconds: u64) {
         let is_led = |machine: &Machine| {
             machine.ledger().is_some_and(|it| it.is_led() && it.assignments().borrow().me.is_some())
         };
