@@ -249,8 +249,13 @@ impl Recovery {
     pub fn outage(&self, me: SocketAddr, ours: Option<Lineage>, otherwise: Error) -> Error {
         let longest = longest_log(&self.objectors);
         let unsaved = self.objectors.keys().copied().find(|node| !self.saved.objectors.contains_key(node));
-        // After a restart, the advice must not name a shorter log either.
-        if let Some(node) = unsaved.or(longest.filter(|_| longest != longest_log(&self.saved.objectors))) {
+        // After a restart, the advice must not name a shorter log either. The ends of logs that still grow need not be the latest.
+        let has_no_end = |node: &SocketAddr| {
+            !matches!(self.saved.objectors.get(node), Some(Objection::LongerLog(Some(_))))
+        };
+        let unranked =
+            longest.filter(|node| longest != longest_log(&self.saved.objectors) && has_no_end(node));
+        if let Some(node) = unsaved.or(unranked) {
             return Error::Refused { node, why: UNSAVED.into() };
         }
         // A node that cannot say how much it has may have the most, so it comes first.

@@ -97,3 +97,18 @@ fn a_snapshot_counts_before_the_log_is_purged() {
     let objects = |index| !meeting(snapshot_up_to(index)).0.recovery.objectors.is_empty();
     assert_eq!([10, 20].map(objects), [false, true]);
 }
+
+#[test]
+fn the_advice_waits_for_the_first_end_of_a_log_and_not_for_its_growth() {
+    let (mut recovered, _) = meeting(snapshot_up_to(20));
+    let hear = |node: &mut Process, port, index: Option<u64>| {
+        node.recovery.objectors.insert(address(port), Objection::LongerLog(index.map(|it| log_id(1, it))));
+    };
+    hear(&mut recovered, 3, Some(15));
+    recovered.save();
+    hear(&mut recovered, SURVIVOR, Some(20));
+    assert!(recovered.outage().to_string().ends_with(UNSAVED));
+    recovered.save();
+    hear(&mut recovered, 3, Some(21));
+    assert_eq!(recovered.outage(), Error::LongerLog(address(3)));
+}
