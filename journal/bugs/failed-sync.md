@@ -26,4 +26,4 @@ The same mistake was in two more places. Both were found by reading.
 **Cost.** One more sync at each opening, and the ledger is read from the disk even if it was cached, and twice if it was not.
 Linux keeps a page that another program has mapped into memory, so the fix does not hold against one that maps `ledger.redb` at just that time.
 
-**Tests.** `lost-data/one_failed_sync_makes_the_ledger_unreadable_at_the_next_reboot`, and `a_draft_is_not_linked_again_after_a_save_has_failed` in `node/src/datasets/content.rs`.
+**Tests.** `lost-data/one_failed_sync_makes_the_ledger_unreadable_at_the_next_reboot`, the simulator's `failed_syncs`, and `a_draft_is_not_linked_again_after_a_save_has_failed` in `node/src/datasets/content.rs`.

@@ -12,6 +12,9 @@ Until then the node says that its disk has yet to take note, and to keep both no
 An objection still *blocks* at once, and a survivor still sends it at once. If that waited for the survivor's disk, a recovery beside a stalled or full one would go on without its results.
 A recovery from a survivor whose refusal was not yet written may rank below the first, if its clock is behind. It then outbids that one, as any rival with a longer log does.
 
+*Wrong guess:* that the advice should wait whenever the saved objections name another node. Among working objectors the longest log keeps changing, so the advice flickered, which the simulator found.
+It waits only for an objector's first word of where its log ends.
+
 **Cost.** The advice comes one sync later. A node whose disk takes no write at all cannot remember an objection, so it never gives that advice.
 
-**Tests.** `lost-data/a_recovered_node_that_stops_forgets_the_longer_log_that_it_has_named`, and `ledger/src/recovery/tests.rs`.
+**Tests.** `lost-data/a_recovered_node_that_stops_forgets_the_longer_log_that_it_has_named`, `ledger/src/recovery/tests.rs`, and the simulator's `stop_at_the_advice`.

@@ -14,7 +14,7 @@ A failure seldom came twice.
 | sockets | `transport/src/net`, chosen by `--cfg simulated` | the same calls as before |
 | threads | `ledger/src/threads.rs`, likewise; Clippy refuses Tokio's own | the same |
 | clocks, chance, the order of hash tables | the simulator's program defines `clock_gettime` and `getrandom` | nothing at all |
-| disks | real files in memory; each write first waits up to 15 ms, or now and then 300 | |
+| disks | real files in memory, [which stand for the cache](#disks); each write first waits up to 15 ms, or now and then 300 | nothing at all |
 
 openraft, rustls and redb run unchanged. Each node has a Tokio runtime with a paused clock, and all advance in steps of 10 ms on one thread. To kill a node is to drop its runtime.
 
@@ -67,13 +67,28 @@ And the suspended voters found news of the new voters in their sockets. `retired
 
 The new bugs are [a deaf leader](../bugs/deaf-leader.md) and [a port that closes only to new connections](../bugs/port-closed-to-new-connections.md).
 
+## Disks
+
+Random faults on real disks lost nothing in 43,000 operations, while independent testing found five losses that lay between two steps of a write. So the simulator's program also defines
+`pwrite64`, `write`, the syncs, `rename`, `linkat`, `unlink` and `posix_fadvise64` (`simulator/src/disk.rs`). For each block and name that is not synced, it remembers what the disk has.
+A power cut puts any of those back. A failed sync leaves blocks in the cache that the disk lacks, as Linux does. A fault comes after a drawn number of calls, so it can fall between any two.
+
+The node's own `Datasets` runs on that in two scenes: uploads, copies, repairs, the scrub, sweeps and setting aside. A trait for the file system would have spared the node's build, but would not have reached redb's calls, or any that bypass it.
+
+Each fix was undone in turn. A scene has 20 of CI's seeds.
+
+| Undone | Scene | Seeds that failed |
+|---|---|---|
+UNDONE
+Its first run found that [the advice flickered](../bugs/objection-shown-before-it-is-saved.md) beside a working cluster, under the new rule.
+
 ## What is not simulated
 
 - **Two releases.** An upgrade is a restart under another build's name, with the same code. `scripts/test-upgrade` runs real ones.
-- **Torn, full and hung disks.** A killed node loses its queued writes, but its file is closed cleanly.
-- **The node:** its files, its HTTP and its runs. So clusters of one and receipts are not, either.
+- **Full and hung disks,** torn blocks, and files or folders that a power cut unmakes. Nor a failure while a node first opens its folder.
+- **The rest of the node:** its HTTP, its runs, and uploads in parts. Clusters of one and receipts are not, either.
 - Wrong clocks, zones, bandwidth, and races between threads.
 
 [What covers those disks](../runs/wrong-answers-and-the-simulator.md#bad-disks) instead, and the old bugs put back once more, are in a later check.
 
-Cost: a second build of `ledger` and what it needs, and about two seconds of a core for each seed.
+Cost: a second build of `node` and what it needs, and about two seconds of a core for each seed.

@@ -14,7 +14,7 @@ pub(super) struct Findings {
     pub note: Option<Note>,
     /// Whether that is a copy.
     pub is_copied: bool,
-    /// The node was started with files, and with no note.
+    /// The node found no note at its start, though it may have had files.
     pub lacks_note: bool,
     pub has_swept: bool,
     pub has_files_aside: bool,
@@ -44,8 +44,7 @@ impl Findings {
     /// A folder that has gone back with its note looks like one that has only moved. If the leader's is no copy, it vouches
     /// for the history.
     pub fn went_back(&self, history: Lineage, fates: &Fates) -> bool {
-        self.lacks_note
-            || self.note.as_ref().is_some_and(|note| note.name != history.name())
+        self.note.as_ref().map_or(self.lacks_note, |note| note.name != history.name())
             || fates.standing.is_some_and(|it| it.went_back)
             || self.is_copied && fates.is_from_a_copy
     }
