@@ -82,7 +82,7 @@ impl Disk {
         Self { leaves_room: true, ..self }
     }
 
-    /// For a data folder. The first file that is saved in it begins a [note](super::history) of the `history`.
+    /// For a data folder. The first file that is saved in it begins its note of the `history`.
     pub fn noting(self, history: impl Fn() -> Option<Lineage> + Send + 'static) -> Self {
         *self.history.lock() = Some(Box::new(history));
         self
