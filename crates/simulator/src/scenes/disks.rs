@@ -54,6 +54,7 @@ pub fn tables_on_bad_disks(world: &mut World) {
             tables().is_idle = false;
         }
     }
+    world.plant_among_the_datasets(any(&world.members), Fault::ReadOnly, 1);
     world.delete_all_tables();
     world.cut_the_power(&world.members.clone());
     // An upload may have been acknowledged after its dataset was listed and deleted.

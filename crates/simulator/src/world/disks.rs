@@ -91,7 +91,7 @@ impl World {
         assert!(self.copies(table, SET_ASIDE) > 0, "the last copy of table {table} was erased");
     }
 
-    /// Stops the clients, deletes every dataset, and waits until no node has a file of one.
+    /// Stops the clients, deletes every dataset, mends the disks, and waits until no node has a file of one.
     pub fn delete_all_tables(&mut self) {
         tell("delete all tables");
         tables().is_idle = true;
@@ -111,6 +111,7 @@ impl World {
                 left.is_ok_and(|left| left.is_empty())
             });
             world.pass(500);
+            world.mend_the_disks();
             are_deleted && world.files_in(DATASETS).is_empty()
         });
     }
