@@ -75,11 +75,17 @@ A power cut puts any of those back. A failed sync leaves blocks in the cache tha
 
 The node's own `Datasets` runs on that in two scenes: uploads, copies, repairs, the scrub, sweeps and setting aside. A trait for the file system would have spared the node's build, but would not have reached redb's calls, or any that bypass it.
 
-Each fix was undone in turn. A scene has 20 of CI's seeds.
+These fixes were undone in turn. A scene has 20 of CI's seeds.
 
 | Undone | Scene | Seeds that failed |
 |---|---|---|
-UNDONE
+| [the cache is dropped when the ledger is opened](../bugs/failed-sync.md) | `failed_syncs` | 6 of 20 |
+| [advice waits for its writes](../bugs/objection-shown-before-it-is-saved.md) | `stop_at_the_advice` | 20 of 20 |
+| [the note is synced](../bugs/late-notes.md) | `tables_on_bad_disks` | 19 of 20 |
+| the note is begun with the first file | the same | 6 of 20 |
+| an upload waits for its holders' notes | `older_ledgers` | 5 of 20 |
+| [a failed `unlink` is tried again](../bugs/sweeps-keep-deleted-tables.md) | `tables_on_bad_disks` | none. Most likely the folder's sync fails too, which also has it tried again |
+
 Its first run found that [the advice flickered](../bugs/objection-shown-before-it-is-saved.md) beside a working cluster, under the new rule.
 
 ## What is not simulated

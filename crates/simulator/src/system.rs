@@ -105,21 +105,21 @@ unsafe fn path<'a>(name: *const c_char) -> &'a Path {
     Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(name) }.to_bytes()))
 }
 
-// SAFETY, for each of the functions below: its caller keeps the contract of the C library's function, and the system call
-// gets the same arguments.
-
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pwrite64(file: c_int, bytes: *const c_void, length: usize, offset: i64) -> isize {
     let before = |disk: &mut Disk| disk.write(file, offset as u64..offset as u64 + length as u64);
+    // SAFETY: the system call takes the same arguments as this function.
     on_disk(before, || unsafe { libc::syscall(libc::SYS_pwrite64, file, bytes, length, offset) }) as isize
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn write(file: c_int, bytes: *const c_void, length: usize) -> isize {
+    // SAFETY: it only asks for the position.
     let before = |disk: &mut Disk| match u64::try_from(unsafe { libc::lseek(file, 0, libc::SEEK_CUR) }) {
         Ok(offset) if file > libc::STDERR_FILENO => disk.write(file, offset..offset + length as u64),
         _ => Ok(()),
     };
+    // SAFETY: the system call takes the same arguments as this function.
     on_disk(before, || unsafe { libc::syscall(libc::SYS_write, file, bytes, length) }) as isize
 }
 
@@ -142,13 +142,17 @@ extern "C" fn posix_fadvise64(file: c_int, _offset: i64, _length: i64, _advice: 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn rename(from: *const c_char, to: *const c_char) -> c_int {
+    // SAFETY: the system call takes the same names as this function.
     let call = || unsafe { libc::syscall(libc::SYS_renameat2, libc::AT_FDCWD, from, libc::AT_FDCWD, to, 0) };
+    // SAFETY: the caller has given C strings.
     on_disk(|disk| disk.rename(&unsafe { [path(from), path(to)] }), call) as c_int
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn unlink(name: *const c_char) -> c_int {
+    // SAFETY: the system call takes the same names as this function.
     let call = || unsafe { libc::syscall(libc::SYS_unlinkat, libc::AT_FDCWD, name, 0) };
+    // SAFETY: the caller has given C strings.
     on_disk(|disk| disk.rename(&[unsafe { path(name) }]), call) as c_int
 }
 
@@ -160,6 +164,8 @@ unsafe extern "C" fn linkat(
     to: *const c_char,
     flags: c_int,
 ) -> c_int {
+    // SAFETY: the system call takes the same arguments as this function.
     let call = || unsafe { libc::syscall(libc::SYS_linkat, from_in, from, to_in, to, flags) };
+    // SAFETY: the caller has given C strings.
     on_disk(|disk| disk.rename(&[unsafe { path(to) }]), call) as c_int
 }
