@@ -36,19 +36,20 @@ pub enum Service {
     Order,
     Pieces,
     Lengths,
+    Note = 40,
 }
 
 impl Service {
-    /// Whether it moves a file or is needed to find one, and so goes round a cut link.
+    /// Whether it finds, moves or saves a file, and so goes round a cut link.
     fn carries_files(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Trace | Excerpt | Part | Predictors | Pieces)
+        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.
     fn spans_builds(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
+        matches!(self, Chunk | Keep | Push | Note | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
     }
 
     fn encode(self, message: &impl Serialize) -> Bytes {
