@@ -1,8 +1,10 @@
 """A Python model takes its data off the cluster when it is gone, unless anyone could still want that."""
 
 import gc
+import multiprocessing
 import pickle
 import sys
+from concurrent.futures import ProcessPoolExecutor
 
 import cholla
 import numpy as np
@@ -73,3 +75,23 @@ def test_a_forked_worker_keeps_the_model_that_its_parent_has_dropped(own, run):
             assert os.wait()[1] == 0
     """
     run(sys.executable, "-c", program, PYTHONPATH="clients/python/src", CHOLLA_SERVER=own.urls[0], CHOLLA_TOKEN=own._token)
+
+
+def test_a_worker_that_comes_after_its_parent_has_dropped_the_model_leaves_no_fit_behind(own):
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as worker:
+        for seed in range(5):
+            code = f"__import__('pickle').loads({pickle.dumps(make(own, seed))!r}).loglik({POINT})"
+            gc.collect()
+            make(own, 9)
+            assert np.isfinite(worker.submit(eval, code).result())
+    assert len(listed(own, "fits")) <= 2
+
+
+def test_a_model_and_its_worker_go_on_in_one_fit_when_theirs_is_deleted(own):
+    model = make(own, 0)
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as worker:
+        for _ in range(2):
+            assert model.loglik(POINT) == worker.submit(model.loglik, POINT).result()
+            [fit] = listed(own, "fits")
+            assert len(own.request("GET", f"/v1/fits/{fit}/evaluations")["evaluations"]) == 2
+            own.delete_fit(fit)

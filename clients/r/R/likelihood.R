@@ -5,7 +5,7 @@ EVALUATIONS_IN_FLIGHT <- 32
 #' For an optimizer or a sampler of your own. The mean's coefficients are profiled out.
 #' Default finite differences work, since the cluster brings the answers at very near points into line.
 #' Search on the logarithms of the parameters. The function also works in forked and socket workers.
-#' For a Hessian by differences, step by a thousandth of each parameter or more. The steps of nlm are too short.
+#' A Hessian by differences works at the peak, as that of nlm does, with steps of over 1e-5 of each parameter.
 #'
 #' @inheritParams cholla
 #' @return A function of the parameters, by name or in order (`c(variance, range, smoothness, nugget)` for the Matern
@@ -67,6 +67,8 @@ cholla_likelihood <- function(formula, data, coords = NULL, geographic = NULL, r
       series <<- lend_again(cluster, model, series)
       run()
     })
+    said <- unique(unlist(lapply(evaluations, function(it) it[["report"]][["warning"]])))
+    for (message in said) warning(warningCondition(message, class = "cholla_warning"))
     values <- replace(rep(-Inf, nrow(points)), inside, vapply(evaluations, value, 0))
     if (!gradient) return(values)
     slopes <- array(0, dim(points), dimnames(points))

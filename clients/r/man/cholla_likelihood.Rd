@@ -112,7 +112,7 @@ with a row for each point; \code{\link[=cholla_objective]{cholla_objective()}} h
 For an optimizer or a sampler of your own. The mean's coefficients are profiled out.
 Default finite differences work, since the cluster brings the answers at very near points into line.
 Search on the logarithms of the parameters. The function also works in forked and socket workers.
-For a Hessian by differences, step by a thousandth of each parameter or more. The steps of nlm are too short.
+A Hessian by differences works at the peak, as that of nlm does, with steps of over 1e-5 of each parameter.
 }
 \examples{
 \dontshow{if (nzchar(Sys.which(Sys.getenv("CHOLLA_BIN", "cholla")))) (if (getRversion() >= "3.4") withAutoprint else force)(\{ # examplesIf}

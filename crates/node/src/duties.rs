@@ -399,7 +399,7 @@ async fn report(node: Arc<Node>, run: RunId, ending: Ending) {
             let Some(neighbours) = neighbours_of(&node, &run, &admitted).await else { return };
             match neighbours.as_ref().map(Neighbours::needs).filter(|it| !it.are_met_by(&admitted)) {
                 Some(needs) => Ending::Unready(needs),
-                None => return Box::pin(save(&node, &run, answer, neighbours)).await,
+                None => return Box::pin(save(&node, &run, answer, neighbours.zip(Some(admitted)))).await,
             }
         }
         ending => ending,
@@ -450,12 +450,12 @@ fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
     }
 }
 
-/// Hands in an answer, in line with its point's `neighbours`.
-async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<Neighbours>) {
+/// Hands in an answer, in line with its point's `neighbours`. Those come with the attempt that has found it.
+async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighbours, Attempt)>) {
     let rates = answer.rates.clone();
     let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
     let make = move || match (records::answer(&answer, apart)?, neighbours) {
-        (answer, Some(neighbours)) => neighbours.smooth(&answer),
+        (answer, Some((neighbours, attempt))) => neighbours.smooth(&answer, &attempt),
         (answer, None) => Some(answer),
     };
     match blocking(make).await {

@@ -106,6 +106,9 @@ pub struct Saved {
     /// One that was found only for the sake of its neighbours, and is not shown.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unasked_gradient: Option<likelihood::Gradient>,
+    /// Likewise: the slopes and the observed information, in the coordinates of [`likelihood::curvature`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub curvature: Option<likelihood::Gradient>,
     /// Without the figures that the ledger counts itself.
     pub report: api::Report,
     pub trace: Option<Location>,
@@ -309,6 +312,7 @@ fn saved(answer: &likelihood::Answer, Apart { trace, map, predictors }: &Apart) 
         prediction,
         gradient: Some(answer.gradient.clone()).filter(|it| !it.parameters.is_empty()),
         unasked_gradient: None,
+        curvature: None,
         report: report(answer),
         trace: *trace,
         experience: answer.experience.as_ref().and_then(|it| serde_json::to_value(it).ok()),

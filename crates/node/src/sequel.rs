@@ -90,13 +90,10 @@ pub fn sequel(
             }
         }
         Ending::Unready(needs) => {
-            let next = match &needs.gradient {
-                Some(needed) if needs.lack_a_gradient_in(admitted) => {
-                    let start = if admitted.is_untried() { admitted.clone() } else { plain() };
-                    neighbours::with_gradient(start, needed, allows)
-                }
-                None if admitted.is_untried() => admitted.clone().without_unasked_gradient(),
-                _ => admitted.clone(),
+            let next = match admitted.is_untried() && !admitted.has_forgone_gradient() {
+                true => needs.added_to(admitted.clone(), allows),
+                false if needs.lack_a_gradient_in(admitted) => needs.added_to(plain(), allows),
+                false => admitted.clone(),
             };
             Sequel::Attempt { next, awaits: needs.awaits }
         }
@@ -176,6 +173,7 @@ mod tests {
             "taught" => plain.awaiting(0),
             "gradient" => plain.with_unasked_gradient(&[1]),
             "held gradient" => attempt("gradient").on_hold(true),
+            "curvature" => attempt("gradient").seeking_curvature(true),
             "row" => neighbours::with_differences(plain, &[1], |_| true),
             "turned row" => attempt("row").with_differences_turned().unwrap(),
             _ => unreachable!(),
@@ -185,6 +183,7 @@ mod tests {
     fn name(attempt: &Attempt) -> String {
         assert!(attempt.may_have_neighbours(7), "it is still smoothed");
         match attempt {
+            it if it.seeks_curvature() => "curvature".into(),
             it if it.takes_differences() => format!("row of {}", it.attempts_in_its_row()),
             it if it.needed_gradient().is_some() => "gradient".into(),
             it if it.has_forgone_gradient() => "plain for good".into(),
@@ -212,7 +211,10 @@ mod tests {
         let refused = |why| Ending::Verdict(Verdict::Refused(why));
         let error = |code| Ending::Error(api::Error::new(code, ""));
         let again = |kind| Ending::Verdict(Verdict::Again(attempt(kind)));
-        let needs = |awaits, lacks: bool| Ending::Unready(Needs { awaits, gradient: lacks.then(|| vec![1]) });
+        let needs = |awaits, lacks: bool| {
+            Ending::Unready(Needs { awaits, gradient: lacks.then(|| vec![1]), curvature: false })
+        };
+        let curvature = || Ending::Unready(Needs { awaits: None, gradient: Some(vec![1]), curvature: true });
         let quota = |quota| Limits { quota, ..AMPLE };
         let memory = |present, all| Limits { present, all, ..AMPLE };
         let singular = || refused(Refusal::NotPositiveDefinite { row: 1 });
@@ -259,6 +261,11 @@ mod tests {
             ("taught", needs(Some(3), false), AMPLE, "taught after 3"),
             ("gradient", needs(Some(3), false), AMPLE, "plain after 3"),
             ("gradient", needs(Some(3), true), AMPLE, "gradient after 3"),
+            ("plain", curvature(), AMPLE, "curvature"),
+            ("gradient", curvature(), AMPLE, "curvature"),
+            ("plain", curvature(), quota(20.0), "gradient"),
+            ("plain", curvature(), quota(1.5), "plain for good"),
+            ("curvature", refused(Refusal::Unpredictable), AMPLE, "row of 15"),
         ];
         for (row, (admitted, ending, limits, expected)) in table.into_iter().enumerate() {
             assert_eq!(outcome(admitted, ending, limits), expected, "row {row}");

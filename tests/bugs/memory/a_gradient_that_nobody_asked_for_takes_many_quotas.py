@@ -25,5 +25,8 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, threads=2, flag
         return cluster.result(fit, cluster.request("POST", f"/v1/fits/{fit}/evaluations", request, token=token)["seq"])
 
     assert evaluate(0.2, gradient=True)["error"]["code"] == "over_quota"
-    base, near = (evaluate(0.1 + step)["report"]["attempts"] for step in (0, 1e-8))
-verdict(near > base, f"on {rows + 200} sites, a point had {base} attempt(s), and the one beside it {near}")
+    base, near = (evaluate(0.1 + step)["report"] for step in (0, 1e-8))
+verdict(
+    near["attempts"] > base["attempts"] or not near.keys() & {"smoothed_from", "warning"},
+    f"on {rows + 200} sites, a point had {base['attempts']} attempt(s), and the one beside it {near['attempts']}",
+)

@@ -409,7 +409,7 @@ class Model:
 
         Default finite differences work, since the cluster brings the answers at very near points into line. Search on the
         logarithms of the parameters, or else within `covariance.bounds`. `negative_loglik_and_gradient` takes far fewer evaluations.
-        For a Hessian by differences, step by a thousandth of each parameter or more.
+        A Hessian by differences works at the peak, with steps of over 1e-5 of each parameter.
         """
         if is_table(parameters):
             return -self.logliks(self._batch(parameters), progress=False)

@@ -7,7 +7,7 @@ from typing import Any
 from tqdm.auto import tqdm
 
 from .cluster import Cluster, on_loan
-from .errors import Unavailable
+from .errors import FitWarning, Unavailable, warn
 
 FINAL = ("saved", "failed")
 # From so many sites, an evaluation is cheaper if it is submitted after another has ended. So the first goes alone.
@@ -63,6 +63,8 @@ class Series:
                         flying.popleft()
                         self._awaits_anchor, ended = False, evaluation["seq"] + 1
                         evaluations[index] = evaluation
+                        if warning := evaluation.get("report", {}).get("warning"):
+                            warn(warning, FitWarning)
                         if "error" in evaluation and evaluation["error"]["retryable"] and tries < SUBMISSIONS:
                             waiting.appendleft((index, tries + 1))
                     bar.set_postfix_str(evaluation.get("notice") or evaluation.get("waiting_for", ""), refresh=False)

@@ -16,6 +16,7 @@ use queries::Gradient;
 use serde::{Deserialize, Serialize};
 use tile::Intact;
 
+use super::curvature::is_logarithmic;
 use super::{Answer, Attempt, Verdict};
 
 /// A step's *bend* is the second difference over it, as a share of the log-likelihood's size plus its quadratic form. This
@@ -30,8 +31,7 @@ const MOST_SHORTENINGS: u32 = 4;
 pub(crate) struct Differences {
     /// The attempt at the point itself.
     own: Attempt,
-    /// The places of the parameters that the gradient is by.
-    places: Vec<usize>,
+    axes: Axes,
     /// For each of those, its two changes.
     offsets: Vec<[f64; 2]>,
     /// One for each of [`Self::models`], once it has been found.
@@ -41,6 +41,50 @@ pub(crate) struct Differences {
     ended: usize,
 }
 
+/// The directions of a row's steps. They change the parameters at some `places`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Axes {
+    /// Each changes one parameter.
+    Plain { places: Vec<usize> },
+    /// For the [curvature](super::curvature), and in its coordinates. They are the columns of the inverse of this lower
+    /// triangular `factor`'s transpose.
+    Whitened { places: Vec<usize>, factor: Vec<Vec<f64>> },
+}
+
+impl Axes {
+    fn places(&self) -> &[usize] {
+        let (Self::Plain { places } | Self::Whitened { places, .. }) = self;
+        places
+    }
+
+    /// The model that is so far `along` each of them from another.
+    fn moved(&self, model: &Model, mut along: Vec<f64>) -> Model {
+        if let Self::Whitened { factor, .. } = self {
+            for r in (0..along.len()).rev() {
+                let later: f64 = (r + 1..along.len()).map(|k| factor[k][r] * along[k]).sum();
+                along[r] = (along[r] - later) / factor[r][r];
+            }
+        }
+        let mut values = model.values().to_vec();
+        for (&place, offset) in zip(self.places(), along) {
+            let is_logarithmic = matches!(self, Self::Whitened { .. }) && is_logarithmic(model, place);
+            values[place] += if is_logarithmic { values[place] * libm::expm1(offset) } else { offset };
+        }
+        model.with_values(&values)
+    }
+
+    /// A `gradient` along them, as one by the coordinates of their parameters.
+    fn by_coordinates(&self, gradient: Gradient) -> Gradient {
+        let Self::Whitened { factor, .. } = self else { return gradient };
+        let times =
+            |vector: &[f64]| Vec::from_iter(factor.iter().map(|row| tile::dot(row, &vector[..row.len()])));
+        let half = Vec::from_iter(gradient.information.iter().map(|row| times(row)));
+        let information =
+            (0..half.len()).map(|c| times(&Vec::from_iter(half.iter().map(|row| row[c])))).collect();
+        Gradient { of_logdet: times(&gradient.of_logdet), information, ..gradient }
+    }
+}
+
 impl Attempt {
     /// The first of a row of attempts, whose last answers this one's request, with a gradient by the parameters at some `places`.
     /// `steps` has a step for every parameter. The other attempts are at other points, so their answers are never given out.
@@ -48,15 +92,35 @@ impl Attempt {
     /// Nothing if some parameter has no room for its steps.
     pub fn with_differences(self, places: &[usize], steps: &[f64]) -> Option<Self> {
         let offsets_of = |&place: &usize| {
-            let is_valid = |&offset: &f64| moved(&self.request.model, place, offset).validate().is_ok();
+            let is_valid = |&offset: &f64| {
+                Axes::Plain { places: vec![place] }
+                    .moved(&self.request.model, vec![offset])
+                    .validate()
+                    .is_ok()
+            };
             let step = steps[place];
             let choices = [[-step, step], [step, 2.0 * step], [-step, -2.0 * step]];
             choices.into_iter().find(|offsets| offsets.iter().all(is_valid))
         };
         let offsets = places.iter().map(offsets_of).collect::<Option<_>>()?;
-        let (own, places) = (self.needing_gradient(places), places.to_vec());
-        let row =
-            Differences { own, places, offsets: Vec::new(), logliks: Vec::new(), shortenings: 0, ended: 0 };
+        self.needing_gradient(places).row(Axes::Plain { places: places.to_vec() }, offsets)
+    }
+
+    /// The same with one step either way along some `axes`, which must change the `needed` parameters.
+    pub(super) fn along(self, axes: Axes, needed: &[usize]) -> Option<Self> {
+        let offsets = vec![[-1.0, 1.0]; axes.places().len()];
+        needed.iter().all(|place| axes.places().contains(place)).then(|| self.row(axes, offsets))?
+    }
+
+    fn row(self, axes: Axes, offsets: Vec<[f64; 2]>) -> Option<Self> {
+        let row = Differences {
+            own: self,
+            axes,
+            offsets: Vec::new(),
+            logliks: Vec::new(),
+            shortenings: 0,
+            ended: 0,
+        };
         Some(row.with_offsets(offsets)?.next_attempt())
     }
 
@@ -64,8 +128,7 @@ impl Attempt {
     /// both its steps to the opposite side. Nothing if none of them has a side left.
     pub fn with_differences_turned(&self) -> Option<Self> {
         let row = self.progress.differences.as_deref()?;
-        let (here, own) = (self.request.model.values(), row.own.request.model.values());
-        let changes = row.places.iter().map(|&place| here[place] - own[place]);
+        let changes = row.points().nth(row.wanted()?)?;
         let turned = |(&[a, b], change): (&[f64; 2], f64)| match change != 0.0 && a == -b {
             true => [1.0, 2.0].map(|steps| steps * a.copysign(-change)),
             false => [a, b],
@@ -84,10 +147,15 @@ impl Attempt {
         self.progress.differences.as_ref().is_some_and(|row| row.own.request.model != self.request.model)
     }
 
-    /// How many attempts its whole row takes if nothing more goes wrong, or one if it is in none.
+    /// How many attempts its whole row takes if nothing more goes wrong, or one if it neither is in one nor leads to one.
     pub fn attempts_in_its_row(&self) -> usize {
         let left = |row: &Differences| row.logliks.iter().filter(|it| it.is_none()).count();
-        1 + self.progress.differences.as_deref().map_or(0, |row| row.ended + left(row))
+        let count = self.request.model.values().len();
+        match self.progress.differences.as_deref() {
+            Some(row) => 1 + row.ended + left(row),
+            None if self.seeks_curvature() => 2 + count * (count + 1),
+            None => 1,
+        }
     }
 
     /// What its `verdict` means for the row, if it is in one. All attempts so far have `spent` this.
@@ -99,20 +167,37 @@ impl Attempt {
                     Break(gradient) => Verdict::Answer(Answer { gradient, ..answer }.sealed()),
                 }
             }
+            (None, Verdict::Answer(answer))
+                if answer.is_intact()
+                    && let Some(row) = self.row_for_curvature(&answer) =>
+            {
+                Verdict::Again(row.with(|it| it.progress.spent = spent))
+            }
             (_, verdict) => verdict,
         }
     }
 }
 
 impl Differences {
-    /// The other points: each parameter with its two offsets, and then each pair with their second offsets.
+    /// The other points, by how far they are along the axes: each axis with its two offsets, and then each pair's corners.
+    fn points(&self) -> impl Iterator<Item = Vec<f64>> {
+        let count = self.offsets.len();
+        let at = move |axes: [usize; 2], side: usize| {
+            Vec::from_iter((0..count).map(|it| if axes.contains(&it) { self.offsets[it][side] } else { 0.0 }))
+        };
+        let along = (0..count).flat_map(move |it| [0, 1].map(|side| at([it, it], side)));
+        along.chain(
+            self.pairs().flat_map(move |(i, j)| self.sides().iter().map(move |&side| at([i, j], side))),
+        )
+    }
+
+    /// Which of their offsets a pair's corners have. Over the long steps for a curvature, one corner would not be exact enough.
+    fn sides(&self) -> &'static [usize] {
+        if matches!(self.axes, Axes::Whitened { .. }) { &[0, 1] } else { &[1] }
+    }
+
     fn models(&self) -> impl Iterator<Item = Model> {
-        let own = &self.own.request.model;
-        let offsets = zip(&self.places, &self.offsets);
-        let along = offsets.flat_map(move |(&place, offsets)| offsets.map(|it| moved(own, place, it)));
-        let further = |model: &Model, nth: usize| moved(model, self.places[nth], self.offsets[nth][1]);
-        let across = self.pairs().map(move |(i, j)| further(&further(own, i), j));
-        along.chain(across)
+        self.points().map(|along| self.axes.moved(&self.own.request.model, along))
     }
 
     fn pairs(&self) -> impl Iterator<Item = (usize, usize)> {
@@ -153,6 +238,9 @@ impl Differences {
             return Continue(next.after_an_attempt());
         }
         let gradient = self.gradient(loglik);
+        if matches!(self.axes, Axes::Whitened { .. }) {
+            return Break(self.axes.by_coordinates(gradient));
+        }
         let shortened = |(place, offsets): (usize, &[f64; 2])| {
             let bend = gradient.information[place][place].abs() * offsets[0].powi(2);
             let bend = bend / (loglik.abs() + quadratic);
@@ -171,7 +259,7 @@ impl Differences {
     fn gradient(&self, own: f64) -> Gradient {
         let count = self.offsets.len();
         let mut gradient = Gradient {
-            parameters: self.places.clone(),
+            parameters: self.axes.places().to_vec(),
             of_quadratic: vec![0.0; count],
             information: vec![vec![0.0; count]; count],
             ..Gradient::default()
@@ -184,19 +272,16 @@ impl Differences {
             gradient.of_logdet.push(-2.0 * (secants[0] - half_curvature * a));
             gradient.information[place][place] = -2.0 * half_curvature;
         }
-        for ((i, j), both) in self.pairs().zip(across) {
-            let mixed = (both - along[2 * i + 1]) - (along[2 * j + 1] - own);
-            let information = -mixed / (self.offsets[i][1] * self.offsets[j][1]);
+        for ((i, j), corners) in self.pairs().zip(across.chunks(self.sides().len())) {
+            let of_corner = |(&side, both): (&usize, &f64)| {
+                let mixed = (both - along[2 * i + side]) - (along[2 * j + side] - own);
+                -mixed / (self.offsets[i][side] * self.offsets[j][side])
+            };
+            let information = zip(self.sides(), corners).map(of_corner).sum::<f64>() / corners.len() as f64;
             (gradient.information[i][j], gradient.information[j][i]) = (information, information);
         }
         gradient
     }
-}
-
-fn moved(model: &Model, place: usize, offset: f64) -> Model {
-    let mut values = model.values().to_vec();
-    values[place] += offset;
-    model.with_values(&values)
 }
 
 #[cfg(test)]
@@ -259,6 +344,25 @@ mod tests {
             let slope = gradient(loglik).expect("one side is open").of_loglik()[3];
             assert!((slope * gap / 500.0 + 1.0).abs() < 1e-4, "{gap}: {slope}");
         }
+    }
+
+    #[test]
+    fn whitened_axes_give_the_curvature_by_the_coordinates() {
+        let model = Model::matern(POINT[0], POINT[1], POINT[2], POINT[3]);
+        let factor = (0..4)
+            .map(|r| (0..=r).map(|c| if r == c { 90.0 } else { 20.0 * f64::from(r - 2 * c) }).collect());
+        let axes = Axes::Whitened { places: vec![0, 1, 2, 3], factor: factor.collect() };
+        let mut attempt = Attempt::first(Request::at(model), 1000).along(axes, &[1]).unwrap();
+        assert_eq!(attempt.attempts_in_its_row(), 21);
+        let found = loop {
+            let loglik = quadratic(&crate::curvature::offsets(&model, &attempt.request.model));
+            match attempt.progress.differences.unwrap().after(loglik, 1000.0) {
+                Continue(next) => attempt = next,
+                Break(gradient) => break gradient,
+            }
+        };
+        assert!(zip(found.of_loglik(), SLOPES).all(|(a, b)| (a - b).abs() < 1e-9));
+        assert!(found.information.iter().flatten().all(|it| (it - 1000.0).abs() < 1e-6));
     }
 
     #[test]

@@ -10,6 +10,8 @@ use super::Attempt;
 pub(crate) struct Extras {
     smoothing: Smoothing,
     gradient: Unasked,
+    /// Whether that gradient is to lead to the [curvature](super::curvature). Nothing if that has not been considered.
+    seeks_curvature: Option<bool>,
     is_on_hold: bool,
 }
 
@@ -64,6 +66,7 @@ impl Attempt {
         if self.needed_gradient().is_some() {
             self.request.gradient.clear();
             (self.progress.extras.gradient, self.accuracy.may_borrow_gradient) = (Unasked::None, false);
+            self.progress.extras.seeks_curvature = None;
         }
         self
     }
@@ -81,6 +84,21 @@ impl Attempt {
     /// Whether that has happened.
     pub fn has_forgone_gradient(&self) -> bool {
         self.progress.extras.gradient == Unasked::Forgone
+    }
+
+    /// The same, once it is settled whether its gradient is to lead to the [curvature](super::curvature).
+    pub fn seeking_curvature(self, seeks: bool) -> Self {
+        self.with(|it| it.progress.extras.seeks_curvature = Some(seeks))
+    }
+
+    /// Whether it is.
+    pub fn seeks_curvature(&self) -> bool {
+        self.progress.extras.seeks_curvature == Some(true)
+    }
+
+    /// Whether that is settled.
+    pub fn has_considered_curvature(&self) -> bool {
+        self.progress.extras.seeks_curvature.is_some()
     }
 
     /// The same, as the start of a row that finds such a gradient by differences.
@@ -107,6 +125,7 @@ impl Attempt {
     /// The plain first attempt at a request, to follow one that has `failed` with its extras.
     pub fn in_place_of(mut self, failed: &Self) -> Self {
         self.progress.extras.smoothing = failed.progress.extras.smoothing;
+        self.progress.extras.seeks_curvature = failed.progress.extras.seeks_curvature.map(|_| false);
         match failed.progress.extras.gradient {
             Unasked::Sought(_) => {}
             Unasked::Forgone => self.progress.extras.gradient = Unasked::Forgone,

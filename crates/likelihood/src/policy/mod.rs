@@ -8,6 +8,7 @@ mod attempt;
 mod batch;
 pub(crate) mod budget;
 mod confinement;
+pub mod curvature;
 mod differences;
 mod distance;
 mod experience;

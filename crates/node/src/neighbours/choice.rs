@@ -44,6 +44,8 @@ pub struct Earlier {
     /// The point that its answer is in line with.
     pub base: Option<u64>,
     pub gradient: Known,
+    /// The places of the parameters that it has the curvature by, or is expected to.
+    pub curvature: Vec<usize>,
 }
 
 /// What is known of an earlier point's gradient.
@@ -68,11 +70,12 @@ pub struct Tie {
 impl Earlier {
     /// An evaluation that has not ended, as it will be if it and those `before` it succeed.
     pub fn expected(seq: u64, point: Point, before: &[Self]) -> Self {
-        let tie = point.tie(before);
+        let (tie, all) = (point.tie(before), Vec::from_iter(0..point.model.values().len()));
         let finds_all = !point.asks_for_gradient() && tie.as_ref().is_some_and(|it| it.source.is_none());
-        let places =
-            if finds_all { (0..point.model.values().len()).collect() } else { point.asked_gradient.clone() };
-        Self { seq, point, base: tie.map(|it| it.base), gradient: Known::Expected(places) }
+        let places = if finds_all { all.clone() } else { point.asked_gradient.clone() };
+        let finds_curvature = point.corners(before).is_some_and(|it| it.source.is_none());
+        let curvature = if finds_curvature { all } else { Vec::new() };
+        Self { seq, point, base: tie.map(|it| it.base), gradient: Known::Expected(places), curvature }
     }
 
     fn saved_gradient(&self) -> Option<&Gradient> {
@@ -125,7 +128,7 @@ impl Point {
         self.is_like(earlier) && distance(&earlier.model, &self.model) <= REACH
     }
 
-    fn is_like(&self, other: &Self) -> bool {
+    pub fn is_like(&self, other: &Self) -> bool {
         other.options == self.options && other.model.names().eq(self.model.names())
     }
 
@@ -172,7 +175,7 @@ impl Point {
     }
 
     /// Whether it ends a row of points whose steps are all in one direction, each about as long as the one before.
-    fn continues_a_scan(&self, recent: &[Earlier]) -> bool {
+    pub fn continues_a_scan(&self, recent: &[Earlier]) -> bool {
         let before = recent.iter().rev().map(|it| &it.point).filter(|it| self.is_like(it)).take(SCAN_STEPS);
         let row = std::iter::once(self).chain(before).map(|it| it.model.values()).tuple_windows();
         let steps = row.map(|(to, from)| Vec::from_iter(to.iter().zip(from).map(|(to, from)| to - from)));
@@ -195,7 +198,7 @@ impl Point {
 }
 
 /// The places of the parameters in which two models differ.
-fn changed(from: &Model, to: &Model) -> Vec<usize> {
+pub fn changed(from: &Model, to: &Model) -> Vec<usize> {
     from.values().iter().zip(to.values()).positions(|(a, b)| a != b).collect()
 }
 

@@ -10,16 +10,19 @@
 
 mod choice;
 mod recent;
+mod second;
 mod smoothing;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ledger::{EvaluationState, Submission};
+use likelihood::curvature::is_flat;
 use likelihood::{Attempt, Machine, Smoothing};
 
 use self::choice::{Earlier, Known, Point, Tie};
 pub use self::recent::{RecentPoints, Requests, for_each};
+use self::second::Corners;
 use self::smoothing::Answered;
 use super::pricing;
 use super::records::{self, Saved};
@@ -31,6 +34,8 @@ const STEP: f64 = 1e-3;
 pub struct Neighbours {
     point: Point,
     tie: Option<Tie>,
+    /// If it completes a second difference at the peak. That goes before its tie.
+    corners: Option<Corners>,
     /// Those of them that are saved, by `seq`.
     answers: BTreeMap<u64, Answered>,
     /// Whether no outcome of an earlier point could give it a tie.
@@ -44,6 +49,8 @@ pub struct Needs {
     pub awaits: Option<u64>,
     /// If no neighbour has a gradient for it, and it asks for none: the places of the parameters that it needs one by.
     pub gradient: Option<Vec<usize>>,
+    /// Whether that gradient is to lead to the curvature.
+    pub curvature: bool,
 }
 
 impl Needs {
@@ -54,31 +61,69 @@ impl Needs {
 
     /// Whether they call for a gradient that this `attempt` neither seeks nor has given up.
     pub fn lack_a_gradient_in(&self, attempt: &Attempt) -> bool {
-        self.gradient.is_some() && attempt.needed_gradient().is_none() && !attempt.has_forgone_gradient()
+        let lacks_curvature = self.curvature && !attempt.has_considered_curvature();
+        self.gradient.is_some()
+            && (attempt.needed_gradient().is_none() || lacks_curvature)
+            && !attempt.has_forgone_gradient()
+    }
+
+    /// The `first` attempt at a request, with as much of the gradient and the curvature that they call for as its quota `allows`.
+    pub fn added_to(&self, first: Attempt, allows: impl Fn(&Attempt) -> bool) -> Attempt {
+        let first = first.without_unasked_gradient();
+        let Some(needed) = &self.gradient else { return first };
+        let mut exact = first.clone().with_unasked_gradient(needed);
+        if self.curvature {
+            let seeking = exact.clone().seeking_curvature(true);
+            exact = exact.seeking_curvature(allows(&seeking));
+        }
+        if allows(&exact) { exact } else { with_differences(first.in_place_of(&exact), needed, allows) }
     }
 }
 
 impl Neighbours {
-    pub fn needs(&self) -> Needs {
-        let Some(Tie { base, source, changed }) = &self.tie else { return Needs::default() };
-        let last = source.unwrap_or(*base).max(*base);
-        let finds_its_own = source.is_none() && !self.point.asks_for_gradient();
-        Needs {
-            awaits: Some(last).filter(|seq| !self.answers.contains_key(seq)),
-            gradient: finds_its_own.then(|| changed.clone()),
-        }
+    /// The evaluations whose answers it may be made from.
+    fn seqs(&self) -> impl Iterator<Item = u64> {
+        let of_tie = self.tie.iter().flat_map(|it| [Some(it.base), it.source]);
+        let of_corners = self
+            .corners
+            .iter()
+            .flat_map(|it| [Some(it.beside[0]), Some(it.beside[1]), Some(it.opposite), it.source]);
+        of_tie.chain(of_corners).flatten()
     }
 
-    /// The record of the point's `answer`, moved into line. Its [needs](Self::needs) must be met. Nothing if it has changed in memory.
-    pub fn smooth(&self, answer: &[u8]) -> Option<Bytes> {
+    pub fn needs(&self) -> Needs {
+        let awaits = self.seqs().max().filter(|seq| !self.answers.contains_key(seq));
+        let gradient = match (&self.corners, &self.tie) {
+            (Some(Corners { source: None, changed, .. }), _) => Some(changed),
+            (None, Some(Tie { source: None, changed, .. })) if !self.point.asks_for_gradient() => {
+                Some(changed)
+            }
+            _ => None,
+        };
+        Needs { awaits, curvature: gradient.is_some() && self.corners.is_some(), gradient: gradient.cloned() }
+    }
+
+    /// The record of the point's `answer` by some `attempt`, moved into line. Its [needs](Self::needs) must be met. Nothing if
+    /// it has changed in memory.
+    pub fn smooth(&self, answer: &[u8], attempt: &Attempt) -> Option<Bytes> {
+        let read = || {
+            let mut saved = Saved::read(answer).ok()?;
+            if attempt.seeks_curvature() && attempt.takes_differences() {
+                saved.curvature = saved.gradient.take();
+            }
+            Some(Answered { point: self.point.clone(), saved })
+        };
         let make = || {
-            let read = || Some(Answered { point: self.point.clone(), saved: Saved::read(answer).ok()? });
-            let Some(Tie { base, source, .. }) = &self.tie else {
-                return Some(records::encode(&read()?.alone()));
+            let (own, at) = (read()?, |seq: &u64| &self.answers[seq]);
+            let saved = match (&self.corners, &self.tie) {
+                (Some(it), _) if it.source.is_some() || own.saved.curvature.is_some() => {
+                    let others = (it.beside.each_ref().map(at), at(&it.opposite));
+                    read()?.completing(it.opposite, others, it.source.as_ref().map_or(&own, at))
+                }
+                (_, Some(it)) => read()?.smoothed(it.base, at(&it.base), it.source.as_ref().map_or(&own, at)),
+                _ => own.alone(),
             };
-            let own = read()?;
-            let source = source.map_or(&own, |seq| &self.answers[&seq]);
-            Some(records::encode(&read()?.smoothed(*base, &self.answers[base], source)))
+            Some(records::encode(&saved))
         };
         // The numbers are outside their seal meanwhile, so this is done twice.
         make().filter(|smoothed| Some(smoothed) == make().as_ref())
@@ -93,10 +138,21 @@ pub async fn of(
 ) -> Result<Option<Neighbours>, ledger::Error> {
     let Some(point) = records::decode(request).ok().and_then(|it| Point::new(&it)) else { return Ok(None) };
     let recent = requests.before(seq).await?;
-    // The outcomes of earlier points are read only if their requests show that it may have a tie.
-    let first = recent.iter().find(|(_, it)| point.reaches(it)).map(|(seq, _)| *seq);
-    let Some(first) = first.filter(|_| point.tie(&in_view(&recent, &BTreeMap::new())).is_some()) else {
-        return Ok(Some(Neighbours { point, tie: None, answers: BTreeMap::new(), is_alone: true }));
+    let mut found = Neighbours { point, tie: None, corners: None, answers: BTreeMap::new(), is_alone: true };
+    let point = &found.point;
+    // The outcomes of earlier points are read only if their requests show that it may have neighbours.
+    if !recent.iter().any(|(_, it)| point.reaches(it) || point.may_share_a_difference(it)) {
+        return Ok(Some(found));
+    }
+    let expected = in_view(&recent, &BTreeMap::new());
+    let has_corners = point.corners(&expected).is_some();
+    let matters = |it: &Point| {
+        point.reaches(it)
+            || has_corners && (point.may_share_a_difference(it) || point.is_near_for_curvature(it))
+    };
+    let first = recent.iter().find(|(_, it)| matters(it)).map(|(seq, _)| *seq);
+    let Some(first) = first.filter(|_| has_corners || point.tie(&expected).is_some()) else {
+        return Ok(Some(found));
     };
     let mut outcomes = BTreeMap::new();
     let read = |it: &ledger::Evaluation| match &it.state {
@@ -105,11 +161,18 @@ pub async fn of(
         EvaluationState::Queued | EvaluationState::Running => {}
     };
     for_each(requests.ledger, (requests.caller, requests.fit), first..seq, read).await?;
-    let tie = point.tie(&in_view(&recent, &outcomes));
-    let is_tied = |seq: u64| tie.as_ref().is_some_and(|it| it.base == seq || it.source == Some(seq));
+    let earlier = in_view(&recent, &outcomes);
+    let tie = point.tie(&earlier);
+    // Away from the peak, such points are more likely an optimizer's than a Hessian's, and the curvature is not worth its cost.
+    let slope = tie.as_ref().and_then(|it| outcomes.get(&it.source?)?.as_ref()?.any_gradient());
+    let is_worth_it =
+        |it: &Corners| it.source.is_some() || slope.is_none_or(|slope| is_flat(slope, &it.changed));
+    found.corners = has_corners.then(|| point.corners(&earlier)).flatten().filter(is_worth_it);
+    (found.tie, found.is_alone) = (tie, false);
+    let seqs = Vec::from_iter(found.seqs());
     let answered = |(seq, point)| Some((seq, Answered { point, saved: outcomes.remove(&seq)?? }));
-    let answers = recent.into_iter().filter(|(seq, _)| is_tied(*seq)).filter_map(answered).collect();
-    Ok(Some(Neighbours { point, tie, answers, is_alone: false }))
+    found.answers = recent.into_iter().filter(|(seq, _)| seqs.contains(seq)).filter_map(answered).collect();
+    Ok(Some(found))
 }
 
 /// The `recent` points as their `outcomes` show them, where those are known, and else as they are expected to end.
@@ -121,7 +184,8 @@ fn in_view(recent: &[(u64, Point)], outcomes: &BTreeMap<u64, Option<Saved>>) -> 
             Some(None) => {}
             Some(Some(saved)) => {
                 let gradient = Known::Saved(saved.any_gradient().cloned());
-                earlier.push(Earlier { seq, point, base: saved.report.smoothed_from, gradient });
+                let curvature = saved.curvature.as_ref().map(|it| it.parameters.clone()).unwrap_or_default();
+                earlier.push(Earlier { seq, point, base: saved.report.smoothed_from, gradient, curvature });
             }
         }
     }
@@ -141,27 +205,22 @@ pub async fn foreseen(
     let smoothing = if neighbours.is_alone { Smoothing::NotIfAt(fit.submitted) } else { Smoothing::Perhaps };
     let attempt = records::attempt(&submission.attempt).expect("this build has just stored it");
     let (mut attempt, mut demand) = (attempt.with_smoothing(smoothing), submission.demand);
-    let Needs { awaits, gradient } = neighbours.needs();
-    if let Some(needed) = gradient {
+    let needs = neighbours.needs();
+    if needs.gradient.is_some() {
         let Requests { ledger, caller, .. } = requests;
         let (refusal, most) = tokio::try_join!(ledger.refusal(fit.id, demand), ledger.most_seconds(caller))?;
         // An attempt with such a gradient is never refused, so what admission would refuse must not become one.
         if refusal.is_none() || demand.is_raised {
-            attempt = with_gradient(attempt, &needed, |it| pricing::is_affordable(it, fit.n, machine, most));
+            attempt = needs.added_to(attempt, |it| pricing::is_affordable(it, fit.n, machine, most));
             demand = pricing::demand_of(&attempt, fit.n, machine);
         }
     }
-    demand.awaits = demand.awaits.max(awaits);
+    demand.awaits = demand.awaits.max(needs.awaits);
     Ok(Submission { attempt: records::enclose(attempt), demand, ..submission })
 }
 
-/// The `first` attempt at a request, with the best gradient by the `needed` parameters that its quota `allows`.
-pub fn with_gradient(first: Attempt, needed: &[usize], allows: impl Fn(&Attempt) -> bool) -> Attempt {
-    let exact = first.clone().with_unasked_gradient(needed);
-    if allows(&exact) { exact } else { with_differences(first, needed, allows) }
-}
-
-/// The same with a gradient by differences: by every parameter, so that later points can share it, or else by the `needed` ones.
+/// The `first` attempt at a request, with a gradient by differences if its quota `allows`: by every parameter, so that later
+/// points can share it, or else by the `needed` ones.
 pub fn with_differences(first: Attempt, needed: &[usize], allows: impl Fn(&Attempt) -> bool) -> Attempt {
     let steps = Vec::from_iter(choice::sizes(&first.request().model).map(|size| STEP * size));
     let all = Vec::from_iter(0..steps.len());

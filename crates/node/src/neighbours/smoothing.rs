@@ -2,6 +2,7 @@
 
 use covariance::{Model, SmallFactor};
 use likelihood::Gradient;
+use likelihood::curvature::offsets;
 use optimizer::PROMISED;
 
 use super::choice::{NEAR, Point, SHORT_STEP, distance, distance_by};
@@ -11,6 +12,10 @@ use crate::records::Saved;
 const MOST_BOUND: f64 = 0.999 * PROMISED;
 /// The longest move after a step that is not short. It leaves room for the short steps that may follow, which inherit it.
 const MOST_FOR_A_LONG_STEP: f64 = 0.25 * PROMISED;
+
+const NOISY: &str = "finite differences over so short a step are noise here, since the gradient that smooths them cannot be \
+                     had, as within a tight quota of `seconds`; take steps of a thousandth of each parameter, or use a \
+                     method that needs no gradient";
 
 /// A point with its answer.
 pub struct Answered {
@@ -24,14 +29,25 @@ impl Answered {
     pub fn smoothed(self, seq: u64, base: &Self, source: &Self) -> Saved {
         let moved = self.moved(base, source);
         let gradient = moved.and_then(|_| self.moved_gradient(base));
+        let lacks_gradient = source.saved.any_gradient().is_none();
+        let length = distance(&base.point.model, &self.point.model);
+        let is_noise = lacks_gradient && 0.0 < length && length <= SHORT_STEP;
         let mut saved = self.alone();
+        saved.report.warning = is_noise.then(|| NOISY.into());
         saved.gradient = gradient.or(saved.gradient);
-        if let Some((loglik, error_bound)) = moved {
-            // The noise is the log-determinant's, since the error of the quadratic form is of second order.
-            saved.logdet -= 2.0 * (loglik - saved.loglik);
-            (saved.loglik, saved.error_bound, saved.report.smoothed_from) = (loglik, error_bound, Some(seq));
-        }
-        saved
+        with_move(saved, seq, moved)
+    }
+
+    /// The answer to save if it completes a second difference with the answers `beside` it and the `opposite` one, which is
+    /// evaluation `seq`. It then has that of the curvature of `source`, unless the move would be too long.
+    pub fn completing(self, seq: u64, ([a, b], opposite): ([&Self; 2], &Self), source: &Self) -> Saved {
+        let moved = source.saved.curvature.as_ref().and_then(|curvature| {
+            let height = |it: &Self| height(curvature, &offsets(&source.point.model, &it.point.model));
+            let second = (height(&self) - height(a)) - (height(b) - height(opposite));
+            let loglik = a.saved.loglik + ((b.saved.loglik - opposite.saved.loglik) + second);
+            self.moved_to(loglik, a.error() + b.error() + opposite.error(), true)
+        });
+        with_move(self.alone(), seq, moved)
     }
 
     /// The answer to save, if it has no neighbours.
@@ -48,13 +64,21 @@ impl Answered {
         let (from, to) = (&base.point.model, &self.point.model);
         let gradient = source.saved.any_gradient()?;
         let loglik = base.saved.loglik + change(gradient, &source.point.model, [from, to]);
-        let error = |it: &Self| it.saved.error_bound * it.saved.loglik.abs();
+        self.moved_to(loglik, base.error(), is_short(gradient, from, to))
+    }
+
+    /// The same for a prediction that inherits such an `error` from other answers, and `may_fill` the bound or not.
+    fn moved_to(&self, loglik: f64, error: f64, may_fill: bool) -> Option<(f64, f64)> {
         let length = (loglik - self.saved.loglik).abs();
-        let bound = (error(self) + length) / loglik.abs();
+        let bound = (self.error() + length) / loglik.abs();
         // A longer move than both errors together shows that the prediction is worse than the answer.
-        let is_plausible = length <= error(self) + error(base);
-        let leaves_room = is_short(gradient, from, to) || length <= MOST_FOR_A_LONG_STEP * loglik.abs();
+        let is_plausible = length <= self.error() + error;
+        let leaves_room = may_fill || length <= MOST_FOR_A_LONG_STEP * loglik.abs();
         (is_plausible && leaves_room && bound <= MOST_BOUND).then_some((loglik, bound))
+    }
+
+    fn error(&self) -> f64 {
+        self.saved.error_bound * self.saved.loglik.abs()
     }
 
     /// Some optimizers take differences of gradients. So after a short step, its gradient is that of the `base` plus the change
@@ -74,6 +98,23 @@ impl Answered {
         let (length, bound) = (tile::dot(&shift, &shift).sqrt(), own.error_bound?);
         (length <= 2.0 * bound).then_some(Gradient { error_bound: Some(bound + length), ..moved })
     }
+}
+
+/// An answer with the log-likelihood and the bound that it has `moved` to, if any, in line with evaluation `seq`.
+fn with_move(mut saved: Saved, seq: u64, moved: Option<(f64, f64)>) -> Saved {
+    if let Some((loglik, error_bound)) = moved {
+        // The noise is the log-determinant's, since the error of the quadratic form is of second order.
+        saved.logdet -= 2.0 * (loglik - saved.loglik);
+        (saved.loglik, saved.error_bound, saved.report.smoothed_from) = (loglik, error_bound, Some(seq));
+    }
+    saved
+}
+
+/// The parabola of a `curvature`, at some `offsets` of all parameters from where that was found.
+fn height(curvature: &Gradient, offsets: &[f64]) -> f64 {
+    let step = Vec::from_iter(curvature.parameters.iter().map(|&place| offsets[place]));
+    let rows = step.iter().zip(curvature.of_loglik()).zip(&curvature.information);
+    rows.map(|((offset, slope), row)| offset * (slope - tile::dot(row, &step) / 2.0)).sum()
 }
 
 /// Whether the step between two models is short, both for the parameters' sizes and by the information of a `gradient`.
