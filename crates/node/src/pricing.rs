@@ -134,10 +134,8 @@ async fn is_far_quicker_on_its_share(
 ) -> Result<bool, ledger::Error> {
     /// The usual attempt is up to this many times the work.
     const DEARER: f64 = 8.0;
-    let status =
-        ledger.status(&ledger::Caller { owner: String::new(), role: ledger::Role::Operator }).await?;
-    let fits = std::collections::BTreeSet::from_iter(status.runs.iter().map(|run| run.fit));
-    let share = status.members.len() / (1 + fits.len());
+    let overview = ledger.overview().await?;
+    let share = overview.members / (1 + overview.running_fits);
     Ok(attempt(&usual.attempt).is_some_and(|attempt| {
         let forecast = Forecast::new(rows, &attempt, machine);
         forecast.seconds(1) > DEARER * forecast.seconds(share.min(usual.demand.useful_nodes).max(1))

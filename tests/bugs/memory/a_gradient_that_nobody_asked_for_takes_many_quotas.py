@@ -4,7 +4,7 @@ by differences: 15 attempts, each with the whole quota anew.
 It breaks the manual's word that no evaluation may take more than the quota.
 
 A right program takes differences only if the quota allows for all their attempts, and else answers the point as it was
-asked for.
+asked for, with a warning.
 """
 
 import tempfile
