@@ -69,7 +69,7 @@ impl Roster<'_> {
     /// it starts on one of them with no memory. That member then reports what the evaluation asks for in its place.
     pub fn waive_if_unheld(&self, job: &mut Job) {
         if job.demand.is_raised && !self.present.could_hold(&job.demand) {
-            (job.demand, job.forced) = (Demand { useful_nodes: 1, ..Demand::default() }, None);
+            (job.demand, job.forced) = (Demand { useful_nodes: 1, ..Demand::default() }, Some(1));
         }
     }
 
