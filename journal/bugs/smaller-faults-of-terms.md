@@ -13,6 +13,8 @@
 | R did not check `readRDS(f)$parameters` in a new session | Only `coef()` told the session of a fit | `$` and `[[` do too |
 | R's `nugget_by = ~ h > median(h)` split later rows anew | The levels' names were the same | A trial with the fit's rows refuses it |
 | R's `time` and `nugget_by` took another unit or turn on later rows, and a time since a date took another unit at new sites | Marks were read anew | They are read as a slope's columns are, and keep their units |
+| Other rows standardized `scale(value)` or R's `coords = ~ scale(x)` anew | Only their text was compared | R keeps the response's spread and tries the coordinates; the record has that spread |
+| R recycled `limit = c(0, 50)` | Its length was not checked | It is |
 | The shell could not name a level with a comma in `--test` | Flags are split at commas | A scale's name is joined again |
 | `--threads` left `CHOLLA_SERVER` aside in silence | Only the tutorial said so | The command says so |
 | A code for a gap in a slope's column of `predict_at` was used | Only the mean's and the scale's columns were doubted | The slopes' are too |

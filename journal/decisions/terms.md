@@ -38,4 +38,4 @@ And all code for other rows assumed that a term's coefficient is estimated afres
 
 ## The search
 
-[`tests/terms`](../../tests/terms/README.md) holds each answer against dense algebra.
+[`tests/terms`](../../tests/terms/README.md) holds each answer against dense algebra. On the mended clients, 3,000 fresh seeds found nothing, in a quarter of an hour on three cores.

@@ -61,6 +61,7 @@ def test_labels_go_by_their_index_and_by_a_header_in_any_case(rows, tmp_path):
     ("options", "change", "words"),
     [
         ({"scale": "I(height - height.mean())"}, lambda it: it[:80], "made from the fit's own rows"),
+        ({"value": "scale(value) ~ 1"}, lambda it: it[:80], "the spread was"),
         ({"scale": "I(day.dt.hour)"}, lambda it: it.assign(day=it.day.dt.tz_convert("Asia/Tokyo")), "was UTC"),
         ({"scale": "C(kind, contr.sum)"}, lambda it: it.replace({"kind": {"c": "d"}}), "has the levels"),
         (

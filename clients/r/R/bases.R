@@ -18,7 +18,7 @@ with_bases <- function(model) {
   is_fitted <- !is.null(model[["fitted"]])
   model$bases <- Filter(length, list(
     scale_bases = of_scale, slope_bases = if (any(lengths(of_slopes))) of_slopes,
-    mark_bases = Filter(length, lapply(marks, basis_of_mark, model)),
+    mark_bases = Filter(length, c(lapply(marks, basis_of_mark, model), list(response = basis_of_response(model)))),
     scale_deviations = I(vapply(spread$columns, deviation, 0, USE.NAMES = FALSE)),
     longitudes = if (!is_fitted) I(as.double(longitudes))
   ))
@@ -43,6 +43,11 @@ bases_of <- function(model, part, places, needs_levels) {
   bases <- Filter(length, stats::setNames(Map(basis, written, saved_variables(terms)[places]), texts_of(written)))
   # An empty list without names would be sent as an array.
   stats::setNames(bases, as.character(names(bases)))
+}
+
+basis_of_response <- function(model) {
+  if (!has_scaled_response(model)) return(NULL)
+  list(settings = list("the spread" = sprintf("%.10g", saved_variables(model$terms)[[1]]$scale)))
 }
 
 # Of the times, or of the labels that choose the nugget.

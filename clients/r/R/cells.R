@@ -38,6 +38,7 @@ read_data <- function(data, uses, ..., typed = NULL) {
       column <- as_read_dates(column, length(found$offsets) > 0, isTRUE(found$iso))
     }
     if (name %in% typed) refuse_several_offsets(column, name)
+    column <- with_named_zone(column)
     as_declared(of_data(column, found, own), found, own, name)
   })
 }
@@ -215,13 +216,12 @@ of_new_sites <- function(column, found, name, uses, learnt) {
   if (is.logical(learnt) && is.numeric(column) && all(column %in% c(0, 1, NA))) column <- column == 1
   if (!is_factor && !has_text) return(like(in_units_of(learnt, column, name), learnt))
   if (is.character(learnt) && is.character(column) && "operand" %in% uses) refuse_other_spelling(column, learnt, name)
-  places <- match_labels(column, learnt, may_be_new = !is_factor && any(c("group", "text") %in% uses))
+  places <- match_labels(column, learnt, may_be_new = !is_factor)
   is_unknown <- is.na(places) & !is.na(column)
   if (!any(is_unknown)) return(learnt[places])
   # An expression may well make something of a new label, unless it could be taking a factor's codes.
   if (!is_factor && !is.numeric(column) && !(is.factor(learnt) && "operand" %in% uses)) {
     if (!has_text) return(if (inherits(learnt, "POSIXt")) in_units_of(learnt, column, name) else as.character(column))
-    if (identical(found$storage, "untyped")) refuse_other_zeros(column, name, is_unknown, learnt)
     text <- if (inherits(column, "POSIXt") && "time" %in% uses) with_offsets(column) else as.character(column)
     text <- ifelse(is.na(places), text, as.character(learnt)[places])
     return(if (is_codes(learnt)) as_codes(text) else text)
@@ -240,7 +240,8 @@ in_zone_of <- function(learnt, moments, found, name) {
 in_units_of <- function(learnt, column, name) {
   kind <- intersect(class(learnt), c("Date", "POSIXct", "difftime", "units"))[1]
   if (is.na(kind) || kind == "units" && !inherits(column, kind)) return(column)
-  if (is_read_dates(learnt) && kind == "POSIXct" && is_dates(column)) column <- as_times(column, name, TRUE, zone_of(learnt))
+  has_no_clock <- is_read_dates(learnt) || identical(zone_of(column), NO_ZONE)
+  if (has_no_clock && kind == "POSIXct" && is_dates(column)) column <- as_times(column, name, TRUE, zone_of(learnt))
   if (!inherits(column, kind)) invalid("the data has `", name, "` as ", kind, ", so the new sites need that too")
   if (is_read_dates(learnt)) class(column) <- class(learnt)
   switch(kind, Date = column, POSIXct = `attr<-`(column, "tzone", attr(learnt, "tzone")), refusing(`units<-`(column, units(learnt))))

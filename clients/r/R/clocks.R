@@ -17,6 +17,13 @@ zone_as_written <- function(found) {
 
 zone_of <- function(column) if (inherits(column, "POSIXt")) c(attr(column, "tzone"), "")[1]
 
+# R's moments are on the clock of whichever session shows them, unless they name a zone. A saved fit needs its own.
+with_named_zone <- function(column) {
+  if (!inherits(column, "POSIXct") || nzchar(zone_of(column))) return(column)
+  zone <- suppressWarnings(Sys.timezone())
+  if (is.na(zone)) column else `attr<-`(column, "tzone", zone)
+}
+
 # Moments as text that the cluster reads alike, to the microsecond.
 with_offsets <- function(moments) {
   format(as.POSIXct(moments) + 5e-7, paste0("%F %H:%M:%OS6", if (zone_of(moments) != NO_ZONE) "%z"))

@@ -122,9 +122,3 @@ refuse_codes_as_numbers <- function(variable, data, outside) {
     invalid(deparse1(variable), " takes text for numbers", type_notes(codes))
   }
 }
-
-# A file's 1 may be a new code, or the data's 01 after a spreadsheet.
-refuse_other_zeros <- function(codes, name, are_new, known) {
-  reason <- "is a code of the data but for leading zeros; write them alike"
-  refuse_cell(codes, name, are_new & without_zeros(codes) %in% without_zeros(known), reason)
-}

@@ -61,7 +61,7 @@ simulate.cholla <- function(object, nsim = 1, seed = NULL, ...) {
   flags <- c(
     like = file, missing = "none", dates = "none", draws = sprintf("%.0f", nsim), seed = sample.int(.Machine$integer.max, 1), covariance = object$covariance,
     with = paste0(names(plain$parameters), "=", exact(plain$parameters), collapse = ","),
-    value = model$values, vapply(mark_fields(model), paste, "", collapse = ",")
+    value = model$values, vapply(mark_fields(model), function(it) paste(if (is.numeric(it)) exact(it) else it, collapse = ","), "")
   )
   draws <- with_output(c("simulate", paste0("--", chartr("_", "-", names(flags)), "=", flags)), utils::read.csv)
   draws <- as.data.frame(to_value(object, to_gaussian(object, as.matrix(draws)) + linear_mean(object)))

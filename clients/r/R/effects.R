@@ -76,7 +76,11 @@ has_effects <- function(model) "effects" %in% names(model[["marks"]]) || identic
 # New sites may lack the labels of the effects. Each site is then a level of its own.
 for_new_sites <- function(model, columns) {
   needed <- setdiff(all.vars(model[["marks"]][["effects"]]), names(model[["constants"]]))
-  if (!all(needed %in% columns)) model$marks$effects <- NULL
+  lacking <- setdiff(needed, c(columns, model$added))
+  for (name in columns[tolower(columns) %in% tolower(lacking)]) {
+    invalid("the new sites have `", name, "`, and the effects need ", toString(lacking), "; rename or drop that column")
+  }
+  if (length(lacking)) model$marks$effects <- NULL
   model
 }
 

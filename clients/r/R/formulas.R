@@ -29,6 +29,35 @@ without_subtracted <- function(formula, data, geometry = NULL) {
   formula
 }
 
+# Under `spelling = "ignore"`, a label has the spelling of its first row. Those that the `formulas` name get theirs.
+with_spelling_of <- function(formulas, data) {
+  if (!identical(session$reader$options[["spelling"]], "ignore")) return(data)
+  for (name in names(Filter(function(it) (is.character(it) || is.factor(it)) && !is_unread(it), data))) {
+    texts <- unique(unlist(lapply(formulas, texts_beside, name, data)))
+    if (!length(texts)) next
+    labels <- if (is.factor(data[[name]])) levels(data[[name]]) else as.character(data[[name]])
+    places <- match_labels(labels, texts)
+    labels <- ifelse(is.na(places), labels, texts[places])
+    if (is.factor(data[[name]])) levels(data[[name]]) <- labels else data[[name]][] <- labels
+  }
+  data
+}
+
+# The strings in those variables of a `formula` that read the column of this `name`, in its constants and its functions.
+texts_beside <- function(formula, name, data) {
+  within <- function(code) {
+    if (is.name(code) && nzchar(code) && !as.character(code) %in% names(data)) {
+      code <- get0(as.character(code), environment(formula))
+    }
+    if (is.call(code)) return(unlist(lapply(as.list(code)[-1], within)))
+    # A table such as `clay[soil]` has its labels as names.
+    if (is.character(code)) c(code, names(code)) else if (is.atomic(code)) names(code)
+  }
+  variables <- Filter(function(it) is.call(it) && name %in% all.vars(it), variables_in(formula, data))
+  bodies <- lapply(unlist(lapply(variables, own_functions, environment(formula))), body)
+  stats::na.omit(unlist(lapply(c(variables, bodies), within), use.names = FALSE))
+}
+
 # Later rows for a fit must bring all that goes by row. `old$value` would still be that of the first rows.
 refuse_outside_rows <- function(expression, scope) {
   if (has_columns(expression, scope)) {

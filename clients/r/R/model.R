@@ -36,6 +36,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   for (name in intersect(located$added, named)) if (is.character(located$data[[name]])) located$data[[name]] <- unname(located$sites[, name])
   as_labelled <- function(data) with_dates_as_labels(data, uses, source$is_file, fitted[["learnt"]])
   read <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
+  read <- with_spelling_of(c(formula, own_scale$terms, marks), read)
   used <- read[intersect(names(uses), names(read))]
   formula <- with_meetings(formula)
   marks <- lapply(marks, with_meetings)
@@ -108,8 +109,9 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   model$constants <- constants_of(evaluated_again, columns)
   computed <- Filter(function(it) any(vapply(variables_of(it), is.call, NA)), c(evaluated_again[[1]], own_scale$terms))
   of_kinds <- if (is.call(marks[["nugget_by"]][[2]])) intersect(all.vars(marks$nugget_by), names(columns))
+  of_sites <- if (length(tied_variables(evaluated_again[[2]], columns))) intersect(all.vars(located$coords), names(columns))
   model$learnt_of_kinds <- learn_columns(columns[of_kinds], uses_of_marks(marks))
-  inputs <- columns[union(intersect(unlist(lapply(computed, all.vars)), names(model$learnt)), of_kinds)]
+  inputs <- columns[union(intersect(unlist(lapply(computed, all.vars)), names(model$learnt)), c(of_kinds, of_sites))]
   if (length(inputs)) model$inputs <- structure(inputs, row.names = c(NA, -nrow(sites)), class = "data.frame")
   values <- list(value = as.double(response) - as.double(offset_of(frame)))
   model$columns <- c(cluster_columns(model, model$sites, frame[["(marks)"]], design), values)

@@ -55,6 +55,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   use_reader(cluster, utils::modifyList(as.list(model[["reading"]]), reading_options(missing, reading)))
   source <- if (!missing(newdata)) new_source(model, newdata)
   new <- if (is.null(source)) fitted_sites(model) else new_sites(model, source)
+  check_limit(limit, nrow(new$sites))
   draws <- if (nsim > 0) list(draws = nsim, seed = sample.int(.Machine$integer.max, 1))
   ends <- if (interval != "none") list(interval = c(confidence = "field", prediction = "measurement")[[interval]], level = level)
   found <- krige(object, new$columns, c(list(precision = match.arg(precision)), draws, ends), cluster, progress)
@@ -77,6 +78,8 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   attr(prediction, "scale") <- scale_of(model$terms)
   attr(prediction, "withholds_period_errors") <- attr(found, "withholds_period_errors")
   attr(prediction, "error_bound") <- attr(found, "error_bound")
+  attr(prediction, "transform") <- model[["transform"]]
+  attr(prediction, "drawn_by") <- if (nsim > 0) sprintf("%d %a", draws$seed, sum(columns$draw1, na.rm = TRUE))
   with_warnings(prediction, warnings_of(object, cluster))
 }
 

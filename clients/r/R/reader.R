@@ -170,9 +170,9 @@ match_labels <- function(labels, levels, may_be_new = FALSE) {
   different <- unique(labels[!is.na(labels)])
   question <- list(frame = list(rows = 0), match = list(labels = described(different), levels = described(levels)))
   answer <- ask_reader(question)
-  if (may_be_new && length(answer$near_miss)) {
-    advice <- 'write them alike, or say reading = list(spelling = "ignore") or "keep"'
-    invalid('"', answer$near_miss, '" is spelt nearly as a level of the data is; ', advice)
+  if (may_be_new && length(answer[["near_miss"]])) {
+    reason <- c(answer$near_miss_reason, "is spelt nearly as a level of the data is")[1]
+    invalid('"', answer[["near_miss"]], '" ', reason)
   }
   places <- as.integer(unlist(answer$places)) + 1L
   replace(places, places == 0, NA)[match(labels, different)]

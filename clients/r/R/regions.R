@@ -20,11 +20,13 @@ cholla_predict_regions <- function(fit, newdata, regions, weights = 1, limit = N
   check_scale(scale_of(model$terms), scale, "a region's mean of it cannot be turned into the mean value")
   if (is.null(cluster)) cluster <- recall(fit$cluster)
   use_reader(cluster, as.list(model[["reading"]]))
-  new <- new_sites(model, new_source(model, newdata))
+  check_limit(limit)
+  source <- new_source(model, newdata)
+  new <- new_sites(model, source)
   if (any(new$offset != 0, na.rm = TRUE)) invalid("the cluster knows of no offset; use cholla_regions()")
   is_complete <- Reduce(`&`, lapply(new$columns, is.finite))
   count_gaps(sum(!is_complete), length(is_complete), "left out")
-  members <- region_members(regions, weights, newdata, is_complete)
+  members <- region_members(regions, weights, source$given, is_complete)
   columns <- c(new$columns, list("(region)" = as.double(members$regions), "(weight)" = as.double(members$weights)))
   options <- list(
     regions = list(column = "(region)", weights = "(weight)", percentile = percentile), limit = limit, draws = nsim,

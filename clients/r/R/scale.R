@@ -35,10 +35,16 @@ check_scale <- function(marked, scale, danger) {
   }
 }
 
+# R would recycle a `limit` that is neither one number nor one for each of so many `rows`.
+check_limit <- function(limit, rows = 1) {
+  if (is.null(limit) || is.numeric(limit) && length(limit) %in% c(1, rows)) return()
+  invalid("`limit` must be one number", if (rows > 1) sprintf(", or one for each of the %.0f rows", rows))
+}
+
 # What is `made` from a `prediction`, with the marks of that.
 marked_like <- function(made, prediction) {
   if (!is.data.frame(made) && !inherits(made, "SpatRaster")) return(made)
-  for (name in c("error_bound", "withholds_period_errors", "warnings")) {
+  for (name in c("error_bound", "withholds_period_errors", "warnings", "transform", "drawn_by", "joined_draws")) {
     attr(made, name) <- attr(prediction, name, exact = TRUE)
   }
   attr(made, "scale") <- marked_scale(prediction)
@@ -61,7 +67,9 @@ transform.cholla_marked <- function(`_data`, ...) marked_like(NextMethod(), `_da
 cbind.cholla_marked <- function(..., deparse.level = 1) of_one_scale(cbind.data.frame(...), list(...))
 
 #' @export
-rbind.cholla_marked <- function(..., deparse.level = 1) of_one_scale(rbind.data.frame(...), list(...))
+rbind.cholla_marked <- function(..., deparse.level = 1) {
+  with_joined_draws(of_one_scale(rbind.data.frame(...), list(...)), list(...))
+}
 # nolint end
 
 # What is `made` from several `parts` keeps its scale only if theirs agree.
@@ -74,4 +82,30 @@ of_one_scale <- function(made, parts) {
     attr(made, name) <- unique(unlist(lapply(parts, attr, name, exact = TRUE)))
   }
   made
+}
+
+# Draws are joint only within one evaluation. What is `made` from the rows of several `parts` knows each row's by its
+# first draw, which stays with it wherever it is moved.
+with_joined_draws <- function(made, parts) {
+  of_part <- function(part) {
+    by <- attr(part, "drawn_by")
+    if (!is.null(by) && is.null(attr(part, "joined_draws"))) list(list(by = by, first = part[["draw1"]]))
+  }
+  joined <- c(unlist(lapply(parts, attr, "joined_draws"), FALSE), unlist(lapply(parts, of_part), FALSE))
+  `attr<-`(made, "joined_draws", if (length(unique(lapply(joined, `[[`, "by"))) > 1) joined)
+}
+
+# Refuses the `members` of regions if some region has rows of a `prediction` from several evaluations.
+refuse_separate_draws <- function(prediction, table, members) {
+  joined <- attr(prediction, "joined_draws")
+  if (is.null(joined)) return()
+  firsts <- lapply(joined, `[[`, "first")
+  by <- rep(vapply(joined, `[[`, "", "by"), lengths(firsts))[match(table[["draw1"]], unlist(firsts))][members$inside]
+  is_joint <- function(own) !anyNA(own) && all(own == own[1])
+  if (!length(by) || !all(tapply(by, members$regions[members$inside], is_joint))) {
+    invalid(
+      "a region has rows of several predictions, whose draws are independent; predict all its sites at once, ",
+      "or use cholla_predict_regions()"
+    )
+  }
 }

@@ -114,8 +114,20 @@ as_later_rows <- function(fitted, formula, data, given) {
   if (!is.null(fitted[["learnt_of_kinds"]]) && !is.null(marks[["nugget_by"]])) {
     refuse_shifting(with_constants(marks$nugget_by, fitted[["constants"]]), fitted[["inputs"]], data)
   }
+  if (any(all.vars(fitted$coords) %in% names(fitted[["inputs"]]))) {
+    refuse_shifting(coordinates_of(fitted), fitted$inputs, data)
+  }
+  kept <- c(kept, if (has_scaled_response(fitted)) 1)
   if (length(kept)) formula <- with_variables_of(fitted, kept, stats::terms(formula, data = data), data)
   list(formula = formula, data = data, meridian = meridian)
+}
+
+coordinates_of <- function(model) stats::terms(with_constants(model$coords, model[["constants"]]))
+
+# As `scale(value) ~ 1` has. The variances are then in the unit of the fit's own spread.
+has_scaled_response <- function(model) {
+  response <- saved_variables(model$terms)[[1]]
+  is.call(response) && !identical(response, model$terms[[2]]) && is.numeric(response[["scale"]])
 }
 
 # Those uses of a `variable` that take a column's numbers, which depend on its unit, its clock or the order of its
@@ -158,7 +170,7 @@ refuse_shifting <- function(formula, inputs, data, among = variables_in(formula,
     on <- function(rows) as.matrix(value_of(variable, list(data = rows, env = environment(formula))))
     is_alike <- function() {
       joined <- rbind(inputs[needed], data[needed], make.row.names = FALSE)
-      are_equal(on(joined), rbind(on(inputs), on(data)))
+      all(mapply(are_equal, inputs[needed], data[needed])) || are_equal(on(joined), rbind(on(inputs), on(data)))
     }
     if (!tryCatch(is_alike(), error = function(...) FALSE)) refuse_tied(deparse1(variable))
   }

@@ -47,7 +47,7 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   tail_quantiles(level)
   model <- fit$spatial
   fold <- deal_folds(model$sites, folds, by_value(groups, model), blocks)
-  by <- by_value(by, model)
+  by <- by_value(as_labels_of_rows(by, "by"), model)
   if (!is.null(by) && length(by) != nrow(model$sites)) invalid("`by` must have a label for each of the ", nrow(model$sites), " rows that were fitted")
   places <- model$sites[if (is.null(fold)) TRUE else attr(fold, "first_alike"), 1:2, drop = FALSE]
   fold <- c(fold)
@@ -135,13 +135,18 @@ deal_folds <- function(sites, folds, groups, blocks) {
   }
   if (is.null(groups) && is.null(folds)) return(NULL)
   if (is.null(groups)) groups <- seq_len(nrow(sites))
-  if (sum(dim(groups) > 1) > 1) invalid("`groups` must be a vector in the order of the rows; for a raster, take terra::values()")
+  as_labels_of_rows(groups, "groups")
   if (length(groups) != nrow(sites)) invalid("`groups` must have a label for each of the ", nrow(sites), " rows that were fitted")
   refuse_rounded(groups <- of_integer64(groups, TRUE), "groups")
   units <- match(groups, unique(groups))
   count <- min(if (is.null(folds)) USUAL_FOLDS else folds, max(units))
   if (count < 2) invalid("all rows would be held out together; use more folds, or smaller blocks")
   structure(sample.int(max(units))[units] %% count + 1, first_alike = match(units, units))
+}
+
+as_labels_of_rows <- function(labels, name) {
+  if (sum(dim(labels) > 1) > 1) invalid("`", name, "` must be a vector in the order of the rows; for a raster, take terra::values()")
+  labels
 }
 
 hold_out <- function(fit, fold, cluster, progress) {
@@ -203,7 +208,11 @@ by_site <- function(given, prediction) {
     refuse_undecoded(given)
     return(terra::values(given, dataframe = TRUE)[[1]])
   }
-  if (!is_raster || !is.array(given) || all(dim(given)[-1] == 1)) return(given)
+  if (!is.array(given) || all(dim(given)[-1] == 1)) return(given)
+  if (inherits(prediction, "stars") && any(dim(given)[1:2] != dim(prediction)[1:2])) {
+    invalid("a matrix of regions or weights needs the dimensions of the grid, with x first")
+  }
+  if (!is_raster) return(given)
   if (any(dim(given)[1:2] != dim(prediction)[1:2]) || any(dim(given)[-(1:2)] != 1)) invalid("a matrix of regions or weights needs the rows and columns of the raster")
   c(aperm(given))
 }
@@ -217,6 +226,8 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
   errors <- as.matrix(table[grep("^draw[0-9]+$", names(table))]) - table$mean
   if (!ncol(errors)) invalid("a region's standard error needs joint draws; predict with `nsim = 200`")
   members <- region_members(regions, weights, prediction, !is.na(table$mean))
+  check_limit(limit, length(members$totals))
+  refuse_separate_draws(prediction, table, members)
   regions <- members$regions
   weights <- members$weights
   inside <- members$inside
@@ -232,7 +243,7 @@ cholla_regions <- function(prediction, regions, weights = 1, limit = NULL, scale
   }
   if (is.null(limit)) return(found)
   # A mean of lognormal values has no distribution in closed form.
-  found$exceedance <- if (all(LOG_COLUMNS %in% names(table))) {
+  found$exceedance <- if (!is.null(attr(prediction, "transform")) || all(LOG_COLUMNS %in% names(table))) {
     unname(rowMeans(found$mean + means[, -1, drop = FALSE] > limit))
   } else {
     stats::pnorm(limit, found$mean, found$standard_error, lower.tail = FALSE)

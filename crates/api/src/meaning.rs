@@ -70,7 +70,7 @@ pub struct Meaning {
     /// Those labels, in the order of `nugget`, `nugget2` and so on.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub levels: Vec<String>,
-    /// What `time` and `nugget_by` have taken from the rows, under those names.
+    /// What `time`, `nugget_by` and the `response` have taken from the rows, under those names.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub mark_bases: BTreeMap<String, Basis>,
     /// The terms whose coefficients vary over the map, in the order of `slope_variance`, `slope_variance2` and so on.
@@ -302,6 +302,7 @@ impl Meaning {
         // A model of one pollutant may take the parameters of the first of two.
         let count = self.response.len().min(to.response.len());
         self.other_formulas("response was", &self.response[..count], to, &to.response[..count])
+            .or_else(|| self.other_mark("response", to))
     }
 
     /// The standard deviation varies otherwise from row to row.
@@ -356,7 +357,7 @@ impl Meaning {
             .or_else(|| self.other_mark("nugget_by", to))
     }
 
-    /// The times, or the labels of the nuggets, are worked out from other numbers.
+    /// The times, the labels of the nuggets or the values are worked out from other numbers.
     fn other_mark(&self, role: &str, to: &Self) -> Option<String> {
         let own = Bases::from([(role.into(), self.mark_bases.get(role)?.clone())]);
         self.other_terms(&own, to, &to.mark_bases)

@@ -52,6 +52,15 @@ fn has_word(words: &[String], wanted: &[&str]) -> bool {
     words.iter().any(|word| wanted.contains(&word.as_str()))
 }
 
+/// Whether the names of two coordinates say that the first points north, as `POINT_Y, POINT_X` do.
+pub fn has_north_first(first: &str, second: &str) -> bool {
+    has_word(&words(first), &["y", "n", "north", "northing", "breite", "nord", "hoch", "hochwert"])
+        && has_word(
+            &words(second),
+            &["x", "e", "east", "easting", "l\u{e4}nge", "laenge", "ost", "rechts", "rechtswert"],
+        )
+}
+
 /// What a column's name says that it holds.
 pub(crate) fn degrees(name: &str) -> Option<Degrees> {
     let words = words(name);
@@ -91,9 +100,7 @@ impl SiteChoice {
         }
         let is_swapped = roles[0] == Some(Degrees::Latitude)
             || roles[1] == Some(Degrees::Longitude)
-            || !are_degrees
-                && has_word(&words(&names[0]), &["y", "n", "north", "northing", "breite"])
-                && has_word(&words(&names[1]), &["x", "e", "east", "easting", "l\u{e4}nge", "laenge"]);
+            || !are_degrees && has_north_first(&names[0], &names[1]);
         if geographic && is_swapped {
             let names = listed(&names);
             return Err(refused(format!(

@@ -59,6 +59,8 @@ struct Answer<'a> {
     places: Option<Vec<i64>>,
     /// The first label that [nearly has](Levels::near_misses) a place.
     near_miss: Option<String>,
+    /// What to tell the user of that label.
+    near_miss_reason: Option<String>,
     rows: Option<usize>,
     passed_over: Option<String>,
     columns: Vec<Described<'a>>,
@@ -130,8 +132,14 @@ pub fn answer(
     let sites = sites.map(|choice| table.sites(&choice)).transpose()?;
     let places = matching.as_ref().map(|it| it.levels.places(&it.labels, &table.options));
     let near_miss = matching.as_ref().zip(places.as_ref()).and_then(|(it, places)| {
-        Some(it.labels.spellings[*it.levels.near_misses(&it.labels, places, &table.options).first()?].clone())
+        let misses = it.levels.near_misses(&it.labels, places, &table.options);
+        it.labels
+            .spellings
+            .iter()
+            .zip(misses)
+            .find_map(|(label, miss)| Some((label.clone(), miss?.reason(interface))))
     });
+    let (near_miss, near_miss_reason) = near_miss.unzip();
     let reading = read.as_ref().map(|request| table.survey(request)).transpose()?;
     let mut columns = Vec::new();
     let surveyed = reading
@@ -175,6 +183,7 @@ pub fn answer(
         places: places
             .map(|places| places.into_iter().map(|place| place.map_or(-1, |it| it as i64)).collect()),
         near_miss,
+        near_miss_reason,
         rows: reading.as_ref().map(|reading| reading.rows),
         passed_over: table.passed_over(),
         columns,

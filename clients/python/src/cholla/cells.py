@@ -118,8 +118,6 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
             column = _values(column, found)
         elif wants_numbers and isinstance(column.dtype, pd.CategoricalDtype):
             column = _plain(column.astype(object))
-        if use == {Use.OPERAND} and found.get("storage") == "untyped" and _is_text(column) and _is_text(data[name]):
-            _refuse_other_zeros(column, data[name])
         if Use.OPERAND in use and infer_dtype(column) == infer_dtype(data[name]) == "string":
             _refuse_other_spelling(column, data[name])
         if wants_numbers and use & {Use.TERM, Use.OPERAND} and not is_numeric_dtype(column):
@@ -128,18 +126,11 @@ def of_new_sites(source: Source, data: pd.DataFrame, uses: Mapping[str, Set[Use]
         zone, were_text = getattr(data[name].dtype, "tz", None), found.get("holds") == "moments"
         if zone and (were_text or source.is_file) and is_datetime64_dtype(column):
             column = clocks.read_on(zone, column, found)
-        if (zone or were_text) and isinstance(column.dtype, pd.DatetimeTZDtype):
+        # Beside labels of text, a moment keeps its offset. Without one, it would be read on their clock.
+        if (zone or were_text) and isinstance(column.dtype, pd.DatetimeTZDtype) and is_datetime64_any_dtype(data[name]):
             column = column.dt.tz_convert(zone)
         columns.append(column)
     return columns
-
-
-def _refuse_other_zeros(column: Column, data: Column) -> None:
-    """A file's 1 may be a new code, or the data's 01 after a spreadsheet."""
-    known = set(data.unique())
-    bare = {it.lstrip("0") for it in known if it.isdigit()}
-    doubtful = [it for it in set(column.dropna().unique()) - known if it.isdigit() and it.lstrip("0") in bare]
-    _refuse(column.where(column.isin(doubtful)), f"is a code of the data but for leading zeros; {OTHER_ZEROS}")
 
 
 def _refuse_other_spelling(column: Column, data: Column) -> None:
@@ -157,19 +148,30 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
     if not is_factor and not (_is_text(data) or isinstance(data.dtype, pd.CategoricalDtype)):
         return _like(column, data)
     levels, (codes, labels) = data.drop_duplicates(), pd.factorize(column)
-    places = np.array(reader.places(labels.tolist(), levels.tolist(), may_be_new=is_open), int)[codes]
+    places = np.array(reader.places(labels.tolist(), levels.tolist(), may_be_new=is_open or not is_factor), int)[codes]
     if (places >= 0).all():
         return levels.iloc[places].set_axis(column.index)
-    if is_open:
+    if is_open or (not is_factor and infer_dtype(column) == infer_dtype(data) == "string"):
         return column.astype(object).where(places < 0, levels.to_numpy(object)[places])
-    if not is_factor and infer_dtype(column) == infer_dtype(data) == "string":
-        return column
     label, where = column[places < 0].tolist()[0], f"at index {column.index[places < 0][0]}"
     if Use.REPLICATE in uses and data.name != "pollutant":
         raise InvalidInput(f"{where}: the data has no replicate {label!r} in {data.name!r}")
     has_lost_zeros = not is_factor and is_numeric_dtype(column) and any(str(it).startswith("0") for it in levels)
     advice = f"; those have leading zeros, so they are text: {OTHER_ZEROS}" if has_lost_zeros else ""
     raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}{advice}")
+
+
+def spelt_as(texts: Sequence[str], column: Column, reader: Reader) -> Column:
+    """A column of the data, in which each label that counts as one of a formula's `texts` is spelt as that is."""
+    if not texts or reader.options.get("spelling") != "ignore" or not _is_text(column):
+        return column
+    labels = column.dropna().unique().tolist()
+    names = {label: texts[place] for label, place in zip(labels, reader.places(labels, texts), strict=True) if place >= 0}
+    respelt = column.astype(object).replace(names)
+    if not isinstance(column.dtype, pd.CategoricalDtype):
+        return respelt.astype(column.dtype)
+    categories = dict.fromkeys(names.get(it, it) for it in column.cat.categories)
+    return respelt.astype(pd.CategoricalDtype(list(categories), bool(column.cat.ordered)))
 
 
 def numbered(column: Column, data: Column) -> Column:

@@ -92,6 +92,8 @@ class Data:
             return bases.described([replace(it, levels=()) if it.has_indicators else it for it in variables], frame, longitude)
 
         record: dict[str, Any] = {"slope_bases": of_slopes if any(of_slopes := list(map(of_slope, slopes))) else None}
+        if self.terms.divisors:
+            record["mark_bases"] = {"response": {"settings": {"the spread": ", ".join(f"{it:.10g}" for it in self.terms.divisors)}}}
         if longitude in self.predictors:
             record["longitudes"] = [float(frame[longitude].min()), float(frame[longitude].max())]
         if spread := self.spread:
@@ -175,6 +177,9 @@ class Data:
             raise InvalidInput("give at least one site to predict at")
         # New sites may lack the labels of the effects, or have ones that the data lacks.
         needed = replace(self.marks, effects=None)
+        if isinstance(self.marks.effects, str) and self.marks.effects not in source.frame.columns:
+            for name in source.reader.spellings(source.frame.columns, [self.marks.effects]):
+                raise InvalidInput(f"the new sites have the column {name!r}, and the effects are those of {self.marks.effects!r}; rename or drop it")
         marks = self.marks if self.marks.effects in source.frame.columns else needed
         known, uses = map(self._uses_of_new_sites, (needed, marks))
         # A trend in the coordinates is a trend in the model's own coordinates.
@@ -273,6 +278,9 @@ def prepare(
         found = Axes.find(source, **axes, others=frame)
         own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
+    for name in frame.columns if formulas else ():
+        texts = [text for formula in formulas for text in formula.texts_beside(name)]
+        frame = frame.assign(**{name: cells.spelt_as(list(dict.fromkeys(texts)), frame[name], source.reader)}) if texts else frame
     # A raster's empty cells are no mistake.
     fate, total = "are dropped" if drop_missing or source.raster else None, len(frame)
     if pair:

@@ -61,11 +61,12 @@ class Marks:
 
     def zoned_alike(self, rows: pd.DataFrame, data: pd.DataFrame) -> pd.DataFrame:
         """New sites whose moments have no time zone if the `data`'s have none, unless that would take a guess."""
-        if self.time is None or not (_has_dates(rows[self.time]) and _has_dates(data[self.time])):
-            return rows
-        moments, zone = rows[self.time].dt, data[self.time].dt.tz
-        if moments.tz is not None and zone is None and self.in_utc:
-            return rows.assign(**{self.time: moments.tz_convert(None)})
+        zoned = (name for name, it in rows.items() if isinstance(it.dtype, pd.DatetimeTZDtype))
+        for name in [it for it in zoned if _has_dates(data[it]) and data[it].dt.tz is None]:
+            if not self.in_utc:
+                raise InvalidInput(f"give {name!r} a time zone both in the data and at the new sites, or in neither")
+            rows = rows.copy()
+            rows[name] = rows[name].dt.tz_convert(None)
         return rows
 
     def sent(self, rows: pd.DataFrame, data: pd.DataFrame, *, of_new_sites: bool) -> pd.DataFrame:

@@ -77,8 +77,8 @@ class Reader:
         """The place of each label among the levels, or -1. If labels `may_be_new`, a near miss is refused."""
         answer = self.ask({"frame": {}, "match": {"labels": _levels(labels), "levels": _levels(levels)}})
         if may_be_new and (label := answer.get("near_miss")):
-            advice = 'write them alike, or say reading={"spelling": "ignore"} or "keep"'
-            raise InvalidInput(f"{label!r} is spelt nearly as a level of the data is; {advice}")
+            reason = answer.get("near_miss_reason", "is spelt nearly as a level of the data is")
+            raise InvalidInput(f"{label!r} {reason}")
         return list(answer["places"])
 
 

@@ -64,10 +64,11 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
         labels = labels.reorder_levels([labels.index.names.index(name) for name in index.names])
     has_every_row = labels.index.is_unique and index.is_unique and index.isin(labels.index).all()
     if not has_every_row:
-        is_named = is_users and index.is_unique and labels.index.is_unique and not labels.index.equals(pd.RangeIndex(len(labels)))
-        if is_named and len(labels) == len(index) and index.isin(labels.index).any():
-            lacking = index[~index.isin(labels.index)][0]
-            raise InvalidInput(f"the series has some of the table's index, but not {lacking!r}; give it every row, or give its `.to_numpy()`")
+        if is_users and _is_in_another_order(labels.index, index, dropped):
+            raise InvalidInput(
+                "the series of labels or weights has some of the table's index, but cannot be matched by it, as that repeats or "
+                "lacks rows; give both one unique index, or give its `.to_numpy()` to go by position"
+            )
         return in_order
     aligned, counted = labels.loc[index].reset_index(drop=True), pd.RangeIndex(len(labels))
     # An index that merely counts may or may not mean the same rows as the other.
@@ -81,6 +82,14 @@ def by_row(labels: Any, index: "pd.Index[Any]", is_users: bool, dropped: int = 0
             "to go by position, or put it in the sites' order with `.loc` first"
         )
     return pd.Series(aligned)
+
+
+def _is_in_another_order(own: "pd.Index[Any]", index: "pd.Index[Any]", dropped: int) -> bool:
+    """Whether a series that is long enough to go by position has its `own` index, by which its rows are not the table's."""
+    if own.equals(pd.RangeIndex(len(own))) or own.equals(index) or len(own) - len(index) not in (0, dropped):
+        return False
+    rest = iter(own)
+    return bool(index.isin(own).any()) and not all(it in rest for it in index)
 
 
 def check_digits(labels: "pd.Series[Any]") -> None:

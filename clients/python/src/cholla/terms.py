@@ -40,10 +40,12 @@ class Columns:
         predictors: Those that the mean is made of.
         response_expression: The text of the response, unless that is a bare column.
         transformed_response: The same, if it is a transform of those columns.
+        divisors: The spreads of the data that the response has been divided by, as in `scale(value)`.
     """
 
     response_expression: str | None = None
     transformed_response: str | None = None
+    divisors: Sequence[float] = ()
 
     def __init__(self, value: str, covariates: Sequence[str], intercept: bool) -> None:
         self.response, self.predictors, self.intercept = [value], list(covariates), intercept
@@ -92,6 +94,7 @@ class Formula:
 
     # The class of each column that an expression computes with. The earliest pickles have none.
     _classes: Mapping[Any, Any] = MappingProxyType({})
+    divisors: Sequence[float] = ()
 
     def __init__(self, text: str, frame: pd.DataFrame, geometry: object) -> None:
         columns = [name for name in frame.columns if isinstance(name, str)]
@@ -146,6 +149,14 @@ class Formula:
         with np.printoptions(floatmode="unique"):
             return repr(state) if (state := self._spec.transform_state) else ""
 
+    def texts_beside(self, column: str) -> list[str]:
+        """The strings in those of its expressions that read a `column`."""
+        factors = (it for side in (self._left, self._right) for term in side for it in term.factors if it.eval_method.value == "python")
+        trees = (_parsed(it.expr) for it in factors if column in dict(_uses([Term([it])])))
+        # The name in `Q("a name")` is a column's.
+        texts = (it.value for tree in trees for it in ast.walk(tree) if isinstance(it, ast.Constant) and isinstance(it.value, str))
+        return [it for it in dict.fromkeys(texts) if it != column]
+
     def check_what_is_taken_out(self) -> None:
         """Refuses a name that may be misspelt. A saved fit is not asked, since it keeps only the columns that it uses."""
         for name in self._strangers:
@@ -187,6 +198,8 @@ class Formula:
         values = _matrix(self._left, _widened(frame, self._left), self._classes)
         if values.shape[1] != 1 or values.model_spec.factor_contrasts:
             raise InvalidInput(f"the formula needs one numeric response; {ABOVE_A_LIMIT}")
+        spreads = (it.get("scale") for it in values.model_spec.transform_state.values())
+        self.divisors = [float(it) for spread in spreads if spread is not None for it in np.ravel(spread)]
         return numeric(pd.DataFrame(values)).iloc[:, 0]
 
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:

@@ -157,3 +157,24 @@ test_that("scores by moments tell apart the hours that a clock repeats", {
   hours <- .POSIXct(as.POSIXct("2024-10-27 00:00", "UTC") + 3600 * rep(0:1, 60), "Europe/Berlin")
   expect_equal(cholla_validate(fitted_with(value ~ 1), by = hours)$by$n, c(60, 60))
 })
+
+test_that("a standardized response keeps the fit's spread, and standardized coordinates need the fit's rows", {
+  fit <- cholla(scale(value) ~ 1, rows, fixed = held[2:3], cluster = cluster)
+  standardized <- transform(later, value = (value - mean(rows$value)) / sd(rows$value))
+  by_hand <- cholla(value ~ 1, standardized, fixed = signif(fit$parameters, 10), cluster = cluster)
+  expect_equal(predict(fit, rows, data = later)$mean, predict(by_hand, rows)$mean, tolerance = 1e-6)
+  expect_error(likelihood_of(scale(value) ~ 1, later)(fit$parameters), "the spread was")
+  fit <- fitted_with(value ~ 1, coords = ~ scale(x) + scale(y))
+  expect_error(predict(fit, data = later), "depends on the other rows")
+  expect_equal(predict(fit, data = rows)$mean, predict(fit)$mean)
+})
+
+test_that("a limit is not recycled, and parts of a map may be joined if no region spans them", {
+  fit <- fitted_with(value ~ 1)
+  expect_error(predict(fit, limit = c(0, 50)), "one number")
+  parts <- lapply(split(rows, rows$kind), predict, object = fit, nsim = 20)
+  joined <- do.call(rbind, parts)[120:1, ]
+  expect_equal(cholla_regions(joined, rep(3:1, each = 40))[2, ], cholla_regions(parts$b, rep(2, 40)))
+  expect_error(cholla_regions(joined, rep(1:2, each = 60)), "independent")
+  expect_equal(cholla_regions(rbind(parts$a[1:9, ], parts$a[10:40, ]), rep(1, 40)), cholla_regions(parts$a, rep(1, 40)))
+})

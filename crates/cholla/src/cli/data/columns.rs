@@ -185,7 +185,7 @@ impl Column {
         let near_misses = levels.near_misses(cells.labels(), &places, rows.options());
         let number = |(index, &code): (usize, &f64)| match places[code as usize] {
             Some(place) => Ok(values.as_ref().map_or(place as f64, |values| values[place])),
-            None if self.is_open && near_misses.binary_search(&(code as usize)).is_err() => {
+            None if self.is_open && near_misses[code as usize].is_none() => {
                 Ok(levels.spellings.len() as f64 + code)
             }
             None => {
@@ -194,9 +194,8 @@ impl Column {
                         "is not among the levels of the data ({}), or could be several of them",
                         levels.spellings.join(", ")
                     ),
-                    false if self.is_open => {
-                        let advice = "write them alike, or say --spelling ignore or --spelling keep";
-                        format!("is spelt nearly as a level of the data is; {advice}")
+                    false if let Some(miss) = near_misses[code as usize].filter(|_| self.is_open) => {
+                        miss.reason(table::Interface::Shell)
                     }
                     false => CellProblem::UnknownReplicate.to_string(),
                 };

@@ -363,9 +363,13 @@ impl Data {
         self.sites.names.clone()
     }
 
-    /// The cluster's names for the time and the replicate, where the model has them.
+    /// The cluster's names for the time, the replicate and the pollutant, where the model has them.
     pub fn layer_names(&self) -> Vec<String> {
-        self.beside.iter().flat_map(Column::names).collect()
+        self.beside
+            .iter()
+            .chain(self.pollutants.as_ref().map(|it| &it.column))
+            .flat_map(Column::names)
+            .collect()
     }
 
     /// Every column that the model reads, under the cluster's names.

@@ -243,7 +243,11 @@ fn times_within(
                 "the data's times are only nearly even, and one that it lacks is at an end of --period; {remedy}"
             )));
         }
-        times.extend(Some(*measured.unwrap_or(&time)).filter(|time| (edges[0]..=edges[1]).contains(time)));
+        // An end that was typed as 101.1 is the time that single precision has stored for that number.
+        let is_an_end =
+            |time: f64| slack > ROUNDING && [first, last].iter().any(|&end| f64::from(end as f32) == time);
+        let is_within = |time: &f64| (edges[0]..=edges[1]).contains(time) || is_an_end(*time);
+        times.extend(Some(*measured.unwrap_or(&time)).filter(is_within));
     }
     if times.is_empty() {
         return Err(wrong_count());

@@ -108,6 +108,17 @@ impl Places {
         &self.columns.0[&self.axes[axis]]
     }
 
+    /// GeoTIFF and GeoJSON have the east first, so coordinates whose names say otherwise would be mirrored there.
+    pub fn check_east_is_first(&self) -> Result<(), Error> {
+        let [first, second] = [&self.labels[0], &self.labels[1]];
+        if self.axes[0] == "lon" || !table::has_north_first(first, second) {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "a GeoTIFF and polygons have the east first, and `{first}` seems to point north; give --coordinates {second},{first}"
+        )))
+    }
+
     /// What each site counts for in a region, unless the user says. A grid's cells on the sphere shrink to the poles.
     pub fn areas(&self) -> Vec<f64> {
         let is_uneven = self.spacing.is_some() && self.axes[0] == "lon";
