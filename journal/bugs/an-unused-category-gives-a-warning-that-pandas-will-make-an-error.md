@@ -6,7 +6,7 @@
 
 **Cause.** The category was removed for learning the terms, but not for working them out.
 
-**Fix.** A model's rows lose their unused categories once. See [the design](../decisions/terms.md).
+**Fix.** It is removed there too, unless an expression computes with the column. See [the design](../decisions/terms.md).
 
 **Cost.** None.
 

@@ -33,7 +33,7 @@ And all code for other rows assumed that a term's coefficient is estimated afres
 
 - A plain column in another unit, and numbers that were rounded to 10 digits. Nothing tells those from sound input.
 - Python's bare `Parameters` that a release without records pickled, and R's parameters that were taken from a saved fit before the package was loaded.
-- The levels and longitudes of a fit that the shell of 5f7bdd7f saved, since its JSON has neither them nor its rows.
+- The levels and longitudes of a fit that the shell of 5f7bdd7f saved, since its JSON has neither them nor its rows. Its scale is refused only if all the rows are over half a turn from its centre.
 - R's `nugget_by` that depends on the other rows, in a likelihood of other rows. `predict(data =)` refuses it.
 
 ## The search

@@ -38,7 +38,14 @@ def test_a_formula_keeps_its_basis_and_its_centre(connection: Any, tmp_path: Pat
     for copy in fit, cholla.load(tmp_path / "fit.cholla", cluster=connection), pickle.loads(pickle.dumps(fit)):
         assert copy.predict(dense.data[:5]).scale == pytest.approx(expected)
     later = cholla.Model(dense.data[:300], "value ~ height", **options)
-    assert later.predict(fit.parameters, new).scale == pytest.approx(fit.predict(new).scale, rel=1e-12)
+    found = later.predict(fit.parameters, dense.data[300:])
+    names = [name.removeprefix("scale_") for name in fit.parameters._fields[4:]]
+    # The same rows, with the fit's own terms as plain columns.
+    plain = cholla.Model(
+        table[:300], covariates=["height"], scale=names, scale_centre=fit.model.scale_centre, cluster=connection
+    ).predict(fit.parameters, table[300:])
+    for column in "mean", "variance", "scale":
+        assert getattr(found, column) == pytest.approx(getattr(plain, column), rel=1e-8)
     with pytest.raises(cholla.InvalidInput, match="made from the fit's own rows"):
         later.loglik(fit.parameters)
     with pytest.raises(cholla.InvalidInput, match="this model has no scale"):

@@ -87,8 +87,10 @@ settings_of <- function(model, variable, coding) {
   operands <- if (is.call(variable)) own(model[["learnt"]])
   uses <- uses_in(variable, "term")
   coded <- if (takes_codes(variable)) Filter(is.factor, operands[names(operands) %in% names(uses)[uses == "operand"]])
+  projected <- stats::setNames(nm = intersect(colnames(model$sites)[1:2], model$added))
   settings <- c(
     named("the unit of `%s`", lapply(own(model[["learnt"]]), unit_in_formulas)),
+    named("the coordinate system of `%s`", lapply(own(projected), function(...) projection_of(model)[["system"]])),
     named("the time zone of `%s`", lapply(operands, named_zone)),
     named("the order of the levels of `%s`", lapply(coded, function(it) toString(levels(it)))),
     named("`%s`", lapply(Filter(is_short, own(model[["constants"]])), text)),

@@ -315,7 +315,9 @@ impl Meaning {
         let has_bases = !self.scale_bases.is_empty() && !to.scale_bases.is_empty();
         let whole = self.scale_basis.as_ref().zip(to.scale_basis.as_ref()).filter(|_| !has_bases);
         let is_lacking = |term: &String| place_of_term(term, &to.scale).is_none();
-        if let Some(mismatch) = self.other_terms(&self.scale_bases, to, &to.scale_bases) {
+        if let Some(mismatch) =
+            self.other_terms(&self.scale_bases, to, &to.scale_bases).or_else(|| self.far_centre(to))
+        {
             Some(mismatch)
         } else if self.scale.len() != to.scale.len() || self.scale.iter().any(is_lacking) {
             Some(format!("the fit has {}, and this model has {}", named(self), named(to)))
@@ -336,6 +338,17 @@ impl Meaning {
                 .then(|| self.other_distances(to))
                 .flatten()
         }
+    }
+
+    /// For a record without its `longitudes`: all of the other model's are over half a turn from the centre of its scale.
+    fn far_centre(&self, to: &Self) -> Option<String> {
+        let (term, _) =
+            to.scale_bases.iter().find(|(_, basis)| basis.reads_longitude && self.longitudes.is_none())?;
+        let (centre, [least, most]) =
+            (*self.scale_centre.get(place_of_term(term, &self.scale)?)?, to.longitudes?);
+        (least > centre + 180.0 || most < centre - 180.0).then(|| {
+            format!("the fit's scale has longitudes about {centre}, and these, from {least} to {most}, are a turn away")
+        })
     }
 
     /// The parameter belongs to other rows: those of another level, or those that share an effect.
@@ -524,6 +537,19 @@ mod tests {
                 Vec::from_iter(names.into_iter().filter(|name| fit.transfer([*name], &other).is_err()));
             assert_eq!(refused, expected, "{field}: {value}");
         }
+    }
+
+    #[test]
+    fn a_record_without_its_longitudes_is_held_against_its_centre() {
+        let fit = Meaning { scale: vec!["lon".into()], scale_centre: vec![260.0], ..Meaning::default() };
+        let scale_bases = Bases::from([("lon".into(), Basis { reads_longitude: true, ..Basis::default() })]);
+        let from = |west: f64| Meaning {
+            longitudes: Some([west, west + 40.0]),
+            scale_bases: scale_bases.clone(),
+            ..fit.clone()
+        };
+        assert!(fit.transfer(["scale_lon"], &from(240.0)).is_ok());
+        assert!(fit.transfer(["scale_lon"], &from(-120.0)).is_err());
     }
 
     #[test]

@@ -47,8 +47,13 @@ class Learnt:
     state: Mapping[str, Any] = field(default_factory=dict)
 
 
-def described(variables: Iterable[Variable], frame: pd.DataFrame, longitude: str | None) -> Bases:
-    """The record of these variables on the rows of a `frame`, whose sites may have a column for their `longitude`."""
+def described(
+    variables: Iterable[Variable], frame: pd.DataFrame, longitude: str | None, systems: Mapping[str, str]
+) -> Bases:
+    """The record of these variables on the rows of a `frame`.
+
+    That may have a column for the sites' `longitude`, or projected coordinates in known `systems`.
+    """
     bases: Bases = {}
     for it in variables:
         zones = {name: getattr(frame[name].dtype, "tz", None) for name in it.columns if name != it.text}
@@ -56,7 +61,8 @@ def described(variables: Iterable[Variable], frame: pd.DataFrame, longitude: str
             "levels": [str(level) for level in it.levels],
             "learnt": json.dumps(_plain(it.state)) if it.state and it.is_by_row else None,
             "rows": _digest(frame[list(it.columns)]) if it.state or not it.is_by_row else None,
-            "settings": {f"the time zone of `{name}`": str(zone) for name, zone in zones.items() if _is_named(zone)},
+            "settings": {f"the time zone of `{name}`": str(zone) for name, zone in zones.items() if _is_named(zone)}
+            | {f"the coordinate system of `{name}`": systems[name] for name in it.columns if name in systems},
             "reads_longitude": longitude in it.columns,
         }
         if known := {name: value for name, value in basis.items() if value}:

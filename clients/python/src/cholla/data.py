@@ -55,7 +55,7 @@ class Data:
         self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks, spread: Spread | None = None
     ) -> None:
         self.marks = marks
-        self.frame, self.sites, self.axes, self.terms = _without_unused_categories(frame), numeric(sites), axes, terms
+        self.frame, self.sites, self.axes, self.terms = frame, numeric(sites), axes, terms
         if spread and (shared := set(spread.terms.predictors) & set(terms.response)):
             raise InvalidInput(f"{shared.pop()!r} is what the model explains, so it cannot be in `scale`; use `local(KM)`")
         self._learn(spread, Learnt(), Learnt())
@@ -86,10 +86,13 @@ class Data:
     def record_of_terms(self, slopes: Sequence[str]) -> dict[str, Any]:
         """The fields of a fit's record that say what the scale and the `slopes` are on these rows."""
         frame, longitude = self._turned(self.frame), self._longitude
+        # A projected coordinate has other numbers in another system.
+        system = self.axes.projection.get("system")
+        systems = {name: system for name in self.sites.columns[:2] if system and name in frame and self._is_coordinate(name)}
 
         def of_slope(name: str) -> Bases:
             variables: list[Variable] = self.terms.variables(frame, name)
-            return bases.described([replace(it, levels=()) if it.has_indicators else it for it in variables], frame, longitude)
+            return bases.described([replace(it, levels=()) if it.has_indicators else it for it in variables], frame, longitude, systems)
 
         record: dict[str, Any] = {"slope_bases": of_slopes if any(of_slopes := list(map(of_slope, slopes))) else None}
         if self.terms.divisors:
@@ -99,7 +102,7 @@ class Data:
         if spread := self.spread:
             record |= {"scale": spread.names, "scale_centre": spread.centre, "scale_basis": spread.basis}
             record["scale_deviations"] = spread.terms.design(frame).std(ddof=0).tolist()
-            record["scale_bases"] = bases.described(spread.terms.variables(frame), frame, longitude)
+            record["scale_bases"] = bases.described(spread.terms.variables(frame), frame, longitude, systems)
         return {field: it for field, it in record.items() if it}
 
     @property
@@ -222,13 +225,6 @@ class Data:
         numbers = pd.concat([it.reset_index(drop=True) for it in (sites, marks, self.terms.design(frame))], axis=1)
         numbers = numbers.set_axis([*self.axes.sent, *marks.columns, *self.sent_covariates], axis=1)
         return self.spread.added_to(numbers, frame) if self.spread else numbers
-
-
-def _without_unused_categories(frame: pd.DataFrame) -> pd.DataFrame:
-    frame = frame.copy(deep=False)
-    for name in frame.select_dtypes("category"):
-        frame[name] = frame[name].cat.remove_unused_categories()
-    return frame
 
 
 def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:

@@ -5,7 +5,7 @@ import builtins
 import itertools
 import keyword
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from types import MappingProxyType
 from typing import Any
 
@@ -190,6 +190,7 @@ class Formula:
     def learn(self, frame: pd.DataFrame, kept: Learnt) -> "pd.Series[float]":
         """Takes the factors' levels and the bases of polynomials and splines from the data, but for those that are `kept`.
         Returns its values."""
+        frame = _without_unused_categories(frame, frame.columns)
         computed = {name for name, use in self.uses() if use is Use.OPERAND}
         self._classes = {name: operands.class_of(frame[name]) for name in computed}
         levels = {text: (Factor.Kind.CATEGORICAL, {"categories": list(them)}) for text, them in kept.levels.items()}
@@ -203,6 +204,9 @@ class Formula:
         return numeric(pd.DataFrame(values)).iloc[:, 0]
 
     def design(self, frame: pd.DataFrame) -> pd.DataFrame:
+        # An expression may take the codes of categories, which count those that have no rows.
+        computed = {name for name, use in _uses(self._right) if use is Use.OPERAND}
+        frame = _without_unused_categories(frame, set(self.predictors) - computed)
         design = pd.DataFrame(_matrix(self._spec, _widened(frame, self._right), self._classes))
         try:
             return numeric(design.iloc[:, 1:] if self.intercept else design)
@@ -257,6 +261,13 @@ def _with_parts_as_terms(text: str, columns: Sequence[str]) -> str:
     for part in reversed([it for it in names if it.token.partition(".dt.")[0] in columns]):
         text = text[: part.source_start] + text[part.source_start :].replace(part.token, f"I({part.token})", 1)
     return text
+
+
+def _without_unused_categories(frame: pd.DataFrame, names: Collection[Any]) -> pd.DataFrame:
+    frame = frame.copy(deep=False)
+    for name in (it for it in frame.select_dtypes("category") if it in names):
+        frame[name] = frame[name].cat.remove_unused_categories()
+    return frame
 
 
 def _uses(side: Any) -> Iterator[tuple[str, Use]]:
