@@ -69,7 +69,7 @@ Each optimizer had its default settings, and searched on logarithms. All 16 runs
 |---|---|---|
 | A failing seed repeats from one command | met | All seven below did |
 | CI runs some hundreds in under two minutes | met on a large machine | 400 seeds took about 60 s of the whole suite on 32 cores, in ten jobs of 22 to 31 s on two cores each. On four cores that would be just over two minutes, and the build comes on top |
-| 20,000 fresh seeds pass | **not met** | Six of about 17,500 from 4000000 on failed, and that run was stopped. A seventh failed among 200 of one scene. [All are dealt with](../bugs/moves-amid-a-start.md). At ed0e8cf2, [one of 20,000 further ones fails](../bugs/moves-amid-a-start.md#still-open) |
+| 20,000 fresh seeds pass | **not met** | Six of about 17,500 from 4000000 on failed, and that run was stopped. A seventh failed among 200 of one scene. [All are dealt with](../bugs/moves-amid-a-start.md). At ed0e8cf2, [one of 20,000 further ones fails](../bugs/moves-amid-a-start.md#one-folder-counted-twice) |
 | Ten bugs that are put back are caught | met | 12 of 14, below |
 | What it finds is mended | met | Three hangs, and none lost data. Four seeds demanded what the manual rules out |
 | Recovery has fewer lines than at 2bd36ceb | barely | 668 against 672: `context.rs` and `recovery/mod.rs`, against `context.rs` and `dissent.rs`. Its model adds 343 lines of tests |

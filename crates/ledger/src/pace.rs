@@ -4,8 +4,7 @@
 //! than a few hundred would. The voters themselves are few, and keep the usual pace. See `journal/decisions/thousand-members.md`.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::context::Context;
 
@@ -15,24 +14,6 @@ const BEATING_MEMBERS: usize = 500;
 const SEARCHING_MEMBERS: usize = 250;
 /// So many can do their chores at the usual pace, and dial a slow voter again as soon as any other node.
 pub const FEW_MEMBERS: usize = 50;
-
-pub struct Pace {
-    started: Instant,
-    /// How many members the cluster has, as last heard.
-    members: AtomicUsize,
-    /// Whether the last answer to a heartbeat said so. Only a leader of format 24 or later does.
-    is_counted_by_leader: AtomicBool,
-}
-
-impl Default for Pace {
-    fn default() -> Self {
-        Self {
-            started: Instant::now(),
-            members: AtomicUsize::default(),
-            is_counted_by_leader: AtomicBool::default(),
-        }
-    }
-}
 
 /// The longest that a member pauses between its calls in an outage.
 pub fn longest_backoff(failure_timeout: Duration, members: usize) -> Duration {
@@ -47,7 +28,7 @@ fn stretched(usual: Duration, members: usize, unpaced: usize) -> Duration {
 impl Context {
     /// Takes the count of the members from the answer to a heartbeat, if it has one.
     pub fn note_members(&self, members: Option<usize>) {
-        self.pace.is_counted_by_leader.store(members.is_some(), Relaxed);
+        self.has_leaders_count.store(members.is_some(), Relaxed);
         members.into_iter().for_each(|members| self.set_members(members));
     }
 
@@ -60,17 +41,17 @@ impl Context {
 
     /// Whether the voters can read a heartbeat that says [how long it may be held](crate::wire::Beat::hold).
     pub fn may_choose_hold(&self) -> bool {
-        self.pace.is_counted_by_leader.load(Relaxed)
+        self.has_leaders_count.load(Relaxed)
     }
 
     fn set_members(&self, members: usize) {
-        self.pace.members.store(members, Relaxed);
+        self.members.store(members, Relaxed);
         self.endpoint.set_patience((self.crowd() / FEW_MEMBERS) as u32);
     }
 
     /// The number of members that this node paces itself by.
     fn crowd(&self) -> usize {
-        if self.is_a_voter() { 0 } else { self.pace.members.load(Relaxed) }
+        if self.is_a_voter() { 0 } else { self.members.load(Relaxed) }
     }
 
     /// The time between this node's heartbeats.
@@ -105,7 +86,7 @@ impl Context {
         if self.is_a_voter() {
             return Duration::ZERO;
         }
-        let outage = self.last_beat.lock().unwrap_or(self.pace.started).elapsed();
+        let outage = self.last_beat.lock().unwrap_or(self.started).elapsed();
         let overdue = outage.saturating_sub(self.beat_interval() + self.config.beat());
         (overdue / 2).min(longest_backoff(self.config.failure_timeout, self.crowd()))
     }
@@ -128,7 +109,7 @@ mod tests {
             ..Config::new(Vec::new(), Profile::default())
         };
         let mut context = Context::new(config, endpoint, &Folder::default());
-        context.pace.started -= Duration::from_secs(1);
+        context.started -= Duration::from_secs(1);
         let calls_a_second = |pause: fn(&Context) -> Duration| {
             [5, 250, 500, 1_000].map(|members| {
                 context.note_members(Some(members));

@@ -175,15 +175,19 @@ impl Office {
                     drop(self.voter.raft.change_membership(ChangeMembers::RemoveNodes(strays), false).await);
                 }
                 continue;
-            } else if wanted.len() < present.len() && leaving.values().any(|since| since.elapsed() < LULL) {
-                continue;
-            } else if wanted.len() == present.len()
-                && present.iter().all(|voter| matches!(nodes[voter], Standing::Sound | Standing::Doubtful))
-                && growth.is_some_and(|(began, _)| {
-                    began.elapsed() < config.failure_timeout * SPREADING_DEFERRED_FOR
-                })
-            {
-                continue;
+            } else {
+                let awaits_a_lull =
+                    wanted.len() < present.len() && leaving.values().any(|since| since.elapsed() < LULL);
+                let only_spreads = wanted.len() == present.len()
+                    && present
+                        .iter()
+                        .all(|voter| matches!(nodes[voter], Standing::Sound | Standing::Doubtful));
+                let deferral = config.failure_timeout * SPREADING_DEFERRED_FOR;
+                if awaits_a_lull
+                    || only_spreads && growth.is_some_and(|(began, _)| began.elapsed() < deferral)
+                {
+                    continue;
+                }
             }
             // Another node may learn faster. But if that one is slow too, so may all be.
             let is_spare = |(node, standing)| standing == &Standing::Sound && !wanted.contains(node);
