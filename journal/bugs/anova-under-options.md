@@ -18,6 +18,9 @@ And a variance that only a few knots, levels or rows show was taken as known, th
 The constants are chosen and then measured, not derived. A slope's coefficient on few knots has one degree of freedom, which is cautious: none of 120 datasets rejects. The case of unequal nuggets now rejects 4 of 90.
 `tests/calibration.py terms` has nine designs, with 60 datasets each. They reject 0 to 4 times, and withhold the p-value in up to 43, where the term is too smooth for the data.
 
+**Two gaps** were then found by the independent testing of this fix. With a column in both the mean and the scale, 11 of 60 flat datasets were rejected, since a scale had no part. So they were for one level of 78 rows among 24 of three, since each level counted in full.
+A scale now has the degrees of freedom of its regression where the term rests, and effects have no more than their information at a variance of zero gives. Those designs reject 1 and 0 of 60.
+
 **Cost.** One more fit for some summaries. Without a cluster, the field is taken to be weak.
 
-**Tests.** `fits/anova_finds_an_effect_of_a_slope_whose_surface_has_few_knots`, `fits/anova_takes_unequal_nuggets_for_a_plain_field_and_finds_a_trend`, and the study `terms` in `test_calibration_of_options.py`.
+**Tests.** `fits/anova_finds_an_effect_of_a_slope_whose_surface_has_few_knots`, `fits/anova_takes_unequal_nuggets_for_a_plain_field_and_finds_a_trend`, `fits/anova_takes_an_estimated_scale_as_known`, `fits/anova_finds_an_effect_of_one_large_level_among_small_ones`, and the study `terms` in `test_calibration_of_options.py`.

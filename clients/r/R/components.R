@@ -1,5 +1,5 @@
-# A term's error may come from a variance that few things show: the levels of the effects, the knots of a slope, or the
-# rows of one kind. Its test then has about as few degrees of freedom.
+# A term's error may come from a variance that few things show: the levels of the effects, the knots of a slope, the
+# rows of one kind, or those at one end of a scale. Its test then has about as few degrees of freedom.
 # journal/bugs/anova-under-options.md has the sizes.
 
 # A spline's values are alike over so many of its cells.
@@ -13,19 +13,30 @@ components_df <- function(fit, others, left) {
   slopes <- fit$spatial[["slopes"]]
   slopes <- slopes[is_estimated(fit, sub("variance1$", "variance", sprintf("slope_variance%d", seq_along(slopes))))]
   has_kinds <- "nugget2" %in% names(fit$parameters)
-  if (!length(slopes) && !has_kinds && !is_estimated(fit, "effect_variance")) return(left)
+  scale <- fit$spatial[["spread"]]$columns
+  scale <- scale[is_estimated(fit, sprintf("scale_%s", scale))]
+  if (!length(c(slopes, scale)) && !has_kinds && !is_estimated(fit, "effect_variance")) return(left)
   root <- 1 / sqrt(row_variances(fit))
   design <- root * stats::model.matrix(fit)
-  spans <- list(all = contrasts_beyond(design[, 0], design), others = root * others)
-  spans$tested <- contrasts_beyond(spans$others, design)
+  spans <- weighted_spans(fit, others, root)
   if (!ncol(spans$tested)) return(left)
   # Each column is a share of the errors' variance, and its degrees of freedom.
   parts <- cbind(
     if (is_estimated(fit, "effect_variance")) levels_part(fit, spans, root),
     vapply(slopes, function(name) knots_part(fit, spans, design[, name]), double(2)),
-    if (has_kinds) kinds_parts(fit, spans)
+    if (has_kinds) kinds_parts(fit, spans),
+    if (length(scale)) scale_part(fit, spans, scale),
+    # A scale that is too small at a few rows also hides how much the term rests on them.
+    if (length(scale)) scale_part(fit, weighted_spans(fit, others, root * row_scales(fit)), scale)
   )
   min(left, blended(parts[1, ], pmax(parts[2, ], 1), left))
+}
+
+# With each row times its `root`: the columns of `others`, and orthonormal bases of the mean and of what it adds.
+weighted_spans <- function(fit, others, root) {
+  design <- root * stats::model.matrix(fit)
+  tested <- contrasts_beyond(root * others, design)
+  list(all = contrasts_beyond(design[, 0], design), others = root * others, tested = tested)
 }
 
 # Each contrast that the mean takes from a variance costs it a degree of freedom. Maximum likelihood also makes that
@@ -43,11 +54,24 @@ along_cells <- function(basis, cell, loading) {
   if (by_chance >= 1) 0 * explained else pmax(1 - (1 - explained) / (1 - by_chance), 0)
 }
 
+# Satterthwaite's for effects with this `loading` within each `cell`, if their variance is small. They may then be plain
+# in a large cell that the term rests on, and yet too faint in the small ones that would show their variance.
+faint_df <- function(spans, cell, loading) {
+  squares <- drop(rowsum(loading^2, cell))
+  taken <- rowsum(loading * spans$all, cell)
+  information <- sum(squares^2) - 2 * sum(squares * taken^2) + sum(crossprod(taken)^2)
+  reach <- mean(colSums(rowsum(loading * spans$tested, cell)^2))
+  # Other terms of the mean may have taken up the effects.
+  if (reach < 1e-8 * mean(squares)) Inf else information / reach^2
+}
+
 levels_part <- function(fit, spans, root) {
   labels <- if (length(mark_of(fit, "effects"))) mark_of(fit, "effects") else site_labels(fit)
   level <- paste(labels, mark_of(fit, "replicate"))
   count <- count_of(level, row_weights(fit))
-  c(mean(along_cells(spans$tested, level, root)), spare_df(fit, count, sum(along_cells(spans$all, level, root))))
+  absorbed <- sum(along_cells(spans$all, level, root))
+  by_count <- c(mean(along_cells(spans$tested, level, root)), spare_df(fit, count, absorbed))
+  cbind(by_count, c(1, min(faint_df(spans, level, root), length(level))))
 }
 
 # A slope's own coefficient is the mean of its surface, and so is as uncertain as that.
@@ -58,7 +82,8 @@ knots_part <- function(fit, spans, column) {
   is_tested <- ncol(contrasts_beyond(spans$others, column)) > 0
   patches <- effective_count(rowsum(row_weights(fit) * (column != 0), cell)) / CELLS_A_PATCH
   further <- max(sum(along_cells(spans$all, cell, column)) - 1, 0)
-  c(if (is_tested) 1 else mean(along_cells(spans$tested, cell, column)), patches - further / 2)
+  df <- min(patches - further / 2, faint_df(spans, cell, column))
+  c(if (is_tested) 1 else mean(along_cells(spans$tested, cell, column)), df)
 }
 
 kinds_parts <- function(fit, spans) {
@@ -66,4 +91,13 @@ kinds_parts <- function(fit, spans) {
   sums <- rowsum(cbind(rowMeans(spans$tested^2), row_weights(fit), rowSums(spans$all^2)), kind)
   is_free <- is_estimated(fit, sub("nugget1$", "nugget", paste0("nugget", rownames(sums))))
   rbind(pmin(sums[, 1], 1), spare_df(fit, sums[, 2], sums[, 3]))[, is_free, drop = FALSE]
+}
+
+# The logarithm of an error's variance is the rows' own, averaged by their shares in it. Those are a regression on the
+# scale's `columns`, in which a row counts by what the mean leaves of it.
+scale_part <- function(fit, spans, columns) {
+  terms <- cbind(1, scale(do.call(cbind, as.list(fit$spatial$columns)[columns])))
+  weights <- row_weights(fit) * pmax(1 - rowSums(spans$all^2), 1e-4)^(2 - fit$reml)
+  root <- sqrt(pmax(weights, 1e-12))
+  c(1, 1 / sum(qr.fitted(qr(root * terms), rowMeans(spans$tested^2) / root)^2))
 }
