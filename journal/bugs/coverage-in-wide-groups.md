@@ -8,6 +8,8 @@
 
 **Fix** (`optimizer/src/coverage.rs`). Each row counts at its own place, with its group's number. Regions must differ by more than their parts do, and by more than the groups within them do. If only the first holds and there are under 16 groups, the warning says that it cannot tell.
 
+**Left.** An error that a whole day shares counts as chance, though it cancels between regions. Where that was four fifths of the variance, 20 days with coverages of 89% and 100% gave no warning in 3 trials of 4.
+
 **Cost.** `POST /v1/scores` takes one more number a row, and reserves 16 MiB in place of 8.
 
 **Tests.** `numbers/holding_out_whole_days_silences_the_warning_of_uneven_coverage`, and `groups_of_any_width_neither_hide_a_difference_nor_make_one` beside the code.

@@ -7,6 +7,8 @@ use itertools::{Itertools, izip};
 
 /// One standard deviation of an [orthogonal](Orthogonal) term may change the logarithm of the scale by at most this.
 const MOST_CHANGE: f64 = 4.0;
+/// If each term keeps this share of its variance, as the levels of a factor do, the terms are searched as they are.
+const DISTINCT: f64 = 0.25;
 /// A term adds nothing to the earlier ones, if they leave less than this share of its variance.
 const SPANNED: f64 = 1e-14;
 
@@ -60,21 +62,38 @@ impl Terms {
             return Orthogonal::default();
         };
         let (mut left, count) = (self.covariances.clone(), self.safe.len());
-        let mut found = Orthogonal { first, shares: Vec::new(), bounds: vec![[0.0; 2]; count] };
+        let mut found = Orthogonal { first, shares: Vec::new(), bounds: Vec::new() };
+        let plain = (0..count).map(|term| left[term][term]).collect_vec();
+        // What each term keeps of its variance.
+        let mut variances = plain.clone();
         for term in model.names().skip(first).take(count).positions(|name| fixed.get(name).is_none()) {
             let own = left[term].clone();
-            let variance = if own[term] > SPANNED * self.covariances[term][term] { own[term] } else { 0.0 };
+            let variance = if own[term] > SPANNED * plain[term] { own[term] } else { 0.0 };
             let mut shares =
                 own.iter().map(|it| if variance > 0.0 { it / variance } else { 0.0 }).collect_vec();
             izip!(&mut left, &shares).for_each(|(row, share)| tile::rows::add(row, -share, &own));
+            variances[term] = variance;
             found.shares.iter().map(|it| it.0).chain([term]).for_each(|done| shares[done] = 0.0);
+            shares
+                .iter()
+                .positions(|&it| it != 0.0)
+                .for_each(|later| variances[later] = left[later][later].max(0.0));
             found.shares.push((term, shares));
-            let most = (MOST_CHANGE / variance.sqrt()).min(self.safe[term]);
+        }
+        if izip!(&variances, &plain).all(|(&kept, all)| kept >= DISTINCT * all) {
+            (found.shares, variances) = (Vec::new(), plain.clone());
+        }
+        let bounds = |term: usize| {
+            // A coordinate also carries its share of each later term.
+            let shares = found.shares.iter().filter(|it| it.0 == term).flat_map(|it| izip!(&it.1, &plain));
+            let carried: f64 =
+                shares.filter(|it| *it.0 != 0.0).map(|(share, all)| share.abs() / all.sqrt()).sum();
+            let most = (MOST_CHANGE * (variances[term].sqrt().recip() + carried)).min(self.safe[term]);
             // A local term that spans the map differs between rows only by each one's own error, which it leaves out. A negative
             // parameter would read that error back.
-            found.bounds[term] = [if self.local == Some(term) { 0.0 } else { -most }, most];
-        }
-        found
+            [if self.local == Some(term) { 0.0 } else { -most }, most]
+        };
+        Orthogonal { bounds: (0..count).map(bounds).collect(), ..found }
     }
 }
 

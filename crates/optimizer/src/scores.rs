@@ -216,7 +216,9 @@ impl Tally {
             let is_far_above = |variance: f64| {
                 let are_few = FEW * (sound.rows as f64) < all as f64;
                 let least_gap = if are_few || !sound.shows_spread() { WIDER_GAP } else { GAP };
-                let limit = GAP_IF_REALLY_NOISY * variance;
+                // Beside dry days, the wet ones may be any number of times noisier.
+                let limit =
+                    GAP_IF_REALLY_NOISY * if sound.shows_spread() { variance } else { bin.least_noise };
                 let doubtful = self.bins.values().skip(nth).take_while(|it| it.least_noise <= limit);
                 bin.least_noise > least_gap * variance
                     && !doubtful.copied().fold(Sums::default(), Sums::joined).are_really_noisy()
