@@ -184,7 +184,8 @@ rising_labels <- function(column) {
   if (!is.character(labels)) return(sort(labels))
   if (is.ordered(column) || length(labels) < 2) return(labels)
   described <- function(cells) list(spellings = I(as_utf8(cells)), are_numbers = FALSE)
-  answer <- ask_reader(list(frame = list(rows = 0), match = list(labels = described(labels[1]), levels = described(labels))))
+  match <- list(labels = described(labels[1]), levels = described(labels))
+  answer <- ask_reader(list(frame = list(rows = 0), match = match))
   # A cluster of an earlier release gives none.
   if (is.null(answer[["order"]])) labels else labels[unlist(answer$order) + 1]
 }
