@@ -1,7 +1,7 @@
 //! The observed curvature of the log-likelihood at its peak, for a client that takes second differences there.
 //!
 //! Over a client's steps of 1e-4, noise swamps the curvature along a ridge. So a point first finds its gradient, and then takes
-//! a [row of differences](super::differences) over a small share of a standard error, in directions that its information makes
+//! a row of differences over a small share of a standard error, in directions that its information makes
 //! independent. A ridge is nearly straight on the logarithms of the positive parameters, so the steps are taken in those.
 
 use covariance::{Model, Role, SmallFactor, Transform};
