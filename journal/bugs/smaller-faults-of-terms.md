@@ -14,6 +14,8 @@
 | R's `nugget_by = ~ h > median(h)` split later rows anew | The levels' names were the same | A trial with the fit's rows refuses it |
 | R's `time` and `nugget_by` took another unit or turn on later rows, and a time since a date took another unit at new sites | Marks were read anew | They are read as a slope's columns are, and keep their units |
 | Other rows standardized `scale(value)` or R's `coords = ~ scale(x)` anew | Only their text was compared | R keeps the response's spread and tries the coordinates; the record has that spread |
+| After `from_arrays`, a frame of covariates at new sites went by position | The data's own names were dropped | They are kept, also in a saved fit |
+| The shell used polygons that name another system than `--crs` | It did not read that name | It refuses them |
 | R recycled `limit = c(0, 50)` | Its length was not checked | It is |
 | The shell could not name a level with a comma in `--test` | Flags are split at commas | A scale's name is joined again |
 | `--threads` left `CHOLLA_SERVER` aside in silence | Only the tutorial said so | The command says so |

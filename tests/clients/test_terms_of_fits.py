@@ -7,7 +7,7 @@ import cholla
 import numpy as np
 import pandas as pd
 import pytest
-from cluster import Refused
+from cluster import Refused, as_flags
 from cluster import cholla as shell
 
 HELD = {"variance": 1.0, "range": 0.2, "smoothness": 0.5, "nugget": 0.3}
@@ -118,3 +118,28 @@ def test_a_code_for_a_gap_in_a_slope_of_uploaded_new_sites_is_refused(rows, clus
     assert prediction_at(rows[:50])["state"] == "saved"
     with pytest.raises(Refused, match="-9999"):
         prediction_at(rows.assign(height=rows.height.mask(rows.index == 3, -9999)))
+
+
+def test_a_frame_of_covariates_beside_arrays_goes_by_its_names(rows, tmp_path):
+    sites, covariates = rows[["x", "y"]].to_numpy(), rows[["height", "slope"]]
+    fit = cholla.Model.from_arrays(sites, rows.value, covariates).fit(fixed=HELD)
+    fit.save(tmp_path / "fit.cholla")
+    for copy in fit, cholla.load(tmp_path / "fit.cholla"):
+        swapped = copy.predict(sites, covariates[["slope", "height"]])
+        assert swapped.mean == pytest.approx(fit.predict(sites, covariates.to_numpy()).mean)
+
+
+def test_the_shell_refuses_polygons_in_another_system_than_its_map(rows, tmp_path):
+    rows.to_csv(tmp_path / "data.csv", index=False)
+    square = {"type": "Polygon", "coordinates": [[[0, 0], [1, 0], [1, 1], [0, 1], [0, 0]]]}
+
+    def mapped(name):
+        features = [{"type": "Feature", "properties": {}, "geometry": square}]
+        system = {"type": "name", "properties": {"name": name}}
+        polygons = {"type": "FeatureCollection", "crs": system, "features": features}
+        (tmp_path / "area.geojson").write_text(json.dumps(polygons))
+        flags = ["--grid=3", "--polygons", tmp_path / "area.geojson", "--crs=EPSG:25832", "--out", tmp_path / "map.tif"]
+        return shell("predict", tmp_path / "data.csv", *as_flags(HELD), *flags)
+
+    assert mapped("urn:ogc:def:crs:EPSG::25832").returncode == 0
+    assert "EPSG:25833" in mapped("urn:ogc:def:crs:EPSG::25833").stderr

@@ -50,6 +50,8 @@ class Data:
     # If its terms are those of a fit on other rows: the middle of that fit's longitudes, and its names for the scale's terms.
     _meridian: float | None = None
     _names_of_scale: Sequence[str] = ()
+    # If the covariates came as a frame beside arrays, and so were renamed: that frame's names for them.
+    given_names: Sequence[str] = ()
 
     def __init__(
         self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks, spread: Spread | None = None

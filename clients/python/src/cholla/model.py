@@ -363,6 +363,7 @@ class Model:
         options.setdefault("coordinates", axes[:2] + [name for name in axes[2:] if name not in marks])
         # Unlike a frame, a mapping does not say that the index is the user's.
         model = cls(table, geographic=geographic, covariates=names, **options)
+        model._data.given_names = [str(it) for it in covariates.columns] if isinstance(covariates, pd.DataFrame) else ()
         if lacks_roles:
             model._data.axes = replace(model._data.axes, is_east_first=False)
         return model
@@ -634,6 +635,9 @@ class Model:
     def _source(self, sites: Table | ArrayLike, covariates: ArrayLike | None, reading: dict[str, Any]) -> Source:
         reader = Reader(self.cluster, (self._spec.reading or {}) | reading)
         if not sources.is_table(sites):
+            given = self._data.given_names
+            if isinstance(covariates, pd.DataFrame) and sorted(set(given)) == sorted(map(str, covariates.columns)):
+                covariates = covariates.rename(columns=str)[list(given)].set_axis(range(len(given)), axis=1)
             return Source(_frame_of_arrays(sites, self._data.axes.names, covariates, self._data.predictors), reader=reader)
         if covariates is not None:
             raise errors.InvalidInput("a table of new sites holds its own covariates; put them in it, or give two arrays")

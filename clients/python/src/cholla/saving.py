@@ -36,6 +36,8 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
     for key in "metres", "is_east_first":
         if described["axes"][key] is None:
             del described["axes"][key]
+    if data.given_names:
+        described["given_names"] = data.given_names
     described["marks"] = asdict(data.marks)
     # Parquet wants text for the names of columns, and pandas does not.
     described["columns"] = list(data.frame.columns)
@@ -114,6 +116,7 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
     centre = dict(zip(described["fit"].get("scale", ()), described.get("scale_centre", ()), strict=True))
     spread = Spread(spec.scale, frame, centre) if spec.scale else None
     data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})), spread)
+    data.given_names = described.get("given_names", ())
     if data.sent_covariates != (fitted := described["fit"].get("mean", {}).get("covariates", [])):
         raise InvalidInput(
             f"the fit in {path} has the covariates {fitted}, but its data gives {data.sent_covariates}; fit it again"

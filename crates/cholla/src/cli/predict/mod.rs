@@ -270,8 +270,10 @@ impl Options {
             (Some(_), None, Some(_)) => {
                 return Err(invalid("say which property names the polygons, with --regions"));
             }
-            (Some(path), property, _) => Polygons::read(path, property.as_deref(), places.axes[0] == "lon")?
-                .label([0, 1].map(|axis| places.coordinates(axis)))?,
+            (Some(path), property, _) => {
+                Polygons::read(path, property.as_deref(), places.axes[0] == "lon", self.crs)?
+                    .label([0, 1].map(|axis| places.coordinates(axis)))?
+            }
             (None, Some(column), Some(rows)) => rows.labels(column, table::Use::Region)?,
             (None, Some(_), None) => {
                 return Err(invalid("a grid has no columns; give --polygons for its regions"));

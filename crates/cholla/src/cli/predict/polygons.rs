@@ -5,7 +5,7 @@ use std::path::Path;
 use api::Error;
 use geo::coordinate_position::{CoordPos, CoordinatePosition};
 use geo::{BoundingRect, Coord, Intersects, LineString, Polygon, Rect};
-use geojson::{Feature, GeoJson, Geometry, GeometryValue, JsonValue, Position};
+use geojson::{Feature, FeatureCollection, GeoJson, Geometry, GeometryValue, JsonValue, Position};
 use geometry::longitudes;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -26,12 +26,25 @@ pub struct Polygons {
 }
 
 impl Polygons {
-    /// Features that agree in the `property` are one region. Without it, all are.
-    pub fn read(path: &Path, property: Option<&str>, are_in_degrees: bool) -> Result<Self, Error> {
+    /// Features that agree in the `property` are one region. Without it, all are. The file may not name another
+    /// `system` than the sites'.
+    pub fn read(
+        path: &Path,
+        property: Option<&str>,
+        are_in_degrees: bool,
+        system: Option<u16>,
+    ) -> Result<Self, Error> {
         let within = |why: String| invalid(format!("in {}: {why}", path.display()));
         let parsed = serde_json::from_str(&read(path)?);
         let features = match parsed.map_err(|why| within(format!("{why}; save the polygons as GeoJSON")))? {
-            GeoJson::FeatureCollection(all) => all.features,
+            GeoJson::FeatureCollection(all) => match named_system(&all).zip(system) {
+                Some((own, other)) if own != other => {
+                    return Err(within(format!(
+                        "the polygons are in EPSG:{own}, and --crs is EPSG:{other}; reproject them"
+                    )));
+                }
+                _ => all.features,
+            },
             GeoJson::Feature(feature) => vec![feature],
             GeoJson::Geometry(geometry) => vec![geometry.into()],
         };
@@ -91,6 +104,12 @@ impl Polygons {
         }
         Ok(inside.or(on_border).map(String::as_str))
     }
+}
+
+/// The EPSG code that GDAL writes for projected polygons, as in `urn:ogc:def:crs:EPSG::25832`.
+fn named_system(all: &FeatureCollection) -> Option<u16> {
+    let name = all.foreign_members.as_ref()?.get("crs")?.pointer("/properties/name")?.as_str()?;
+    name.split_once("EPSG:")?.1.rsplit(':').next()?.parse().ok()
 }
 
 /// Fails with what is wrong with the feature.
