@@ -42,7 +42,7 @@ pub enum ScaleError {
     Unnamed(String),
     #[error(
         "the scale could be beyond exp({MOST_EXPONENT}) or below its reciprocal at some rows; check the `scale_` parameters \
-         against the units of their columns"
+         against the units of their columns, and centre a column before you square it"
     )]
     Extreme,
 }
@@ -63,6 +63,11 @@ impl Scale {
     /// Whether it has no terms.
     pub fn is_one(&self) -> bool {
         self.count == 0
+    }
+
+    /// That of one term.
+    pub fn centre(&self, term: usize) -> f64 {
+        self.centre[term]
     }
 
     /// One of the terms at a site, less its centre.

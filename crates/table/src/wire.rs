@@ -59,6 +59,8 @@ struct Answer<'a> {
     places: Option<Vec<i64>>,
     /// The first label that [nearly has](Levels::near_misses) a place.
     near_miss: Option<String>,
+    /// That of the levels.
+    order: Option<Vec<usize>>,
     /// What to tell the user of that label.
     near_miss_reason: Option<String>,
     rows: Option<usize>,
@@ -183,6 +185,7 @@ pub fn answer(
         places: places
             .map(|places| places.into_iter().map(|place| place.map_or(-1, |it| it as i64)).collect()),
         near_miss,
+        order: matching.as_ref().map(|it| it.levels.order()),
         near_miss_reason,
         rows: reading.as_ref().map(|reading| reading.rows),
         passed_over: table.passed_over(),
