@@ -53,7 +53,7 @@ pub struct Prediction {
     /// A row of each whole site that is given no prediction, since too much cancelled as it was left out. Those whose values
     /// are farthest from their fit come first.
     pub cancelled: Vec<u32>,
-    /// If whole sites were left out: whether some values are [grossly](crate::hold_out::GROSS) off, which can spoil every site.
+    /// If whole sites were left out: whether some values are grossly off, which can spoil every site.
     pub has_wild_values: bool,
 }
 
