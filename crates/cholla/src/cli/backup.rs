@@ -109,7 +109,9 @@ pub fn restore(options: &RestoreOptions, output: Output) -> Result<(), Failure> 
     let restore = |cluster: &NewCluster, data: &Path| unpack(&options.backup, cluster, data);
     let restoring =
         |into: &Path| cannot(format!("restore {} into {}", options.backup.display(), into.display()));
-    if let Some(into) = options.data.iter().chain(&options.dir).find(|it| is_within(it, &options.backup)) {
+    if options.backup.join(LEDGER_FILE).exists()
+        && let Some(into) = options.data.iter().chain(&options.dir).find(|it| is_within(it, &options.backup))
+    {
         let why = format!(
             "{} is in the backup, which must stay as it is; name a folder outside it",
             into.display()
