@@ -22,4 +22,4 @@ The residual was taken off that basis in one pass, and each later direction put 
 | close pairs, with rough and smooth terms | 438 | 112 | 212 | 0 |
 
 **Tests.** `numbers/a_loglik_with_plain_covariates_is_off_by_a_millionth` and `numbers/a_loglik_with_effects_and_a_covariate_is_off_by_more_than_1e_8` in `tests/bugs`; `tests/test_climb.py`, which runs the search briefly;
-and `the_overlaps_that_are_left_are_charged` in `check`, which fails if either measured overlap is left out.
+and in `check`, `the_overlaps_that_are_left_are_charged` and `in_the_fit_of_the_mean`, which fail if a measured overlap is left out.

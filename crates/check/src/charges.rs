@@ -86,6 +86,26 @@ fn in_a_quadratic_form() {
 }
 
 #[test]
+fn in_the_fit_of_the_mean() {
+    let with_itself = |it: &Checked| it.defects.coupling(&it.residual, std::slice::from_ref(&it.residual));
+    assert_charged(
+        with_itself,
+        &[
+            ("the overlaps", |_, along| along.skew = 3.0, 3.0),
+            ("their errors", |_, along| along.residual = 3.0, 9.0),
+        ],
+    );
+
+    // An effect's direction may not have a length of 1, and its variance of zero is raised.
+    let along = Direction { weights: vec![0.0, 1e-35], quadratic: 1.25.into(), ..blank().residual };
+    let blocks = covariance::Blocks([0, 1, 0, 0, 0]);
+    let effects = Effects { levels: 1, blocks, loadings: [1e10; _], ..Effects::NONE };
+    let raised = effects.raised(&[0.0, 0.0, 0.0, 1e70].map(Twofold::from));
+    let (logdet, error) = effects.logdet(&[along], raised, 2.0);
+    assert!((logdet.hi - 0.25).abs() < 1e-12 && (error - 6.0).abs() < 1e-12, "{logdet:?} {error}");
+}
+
+#[test]
 #[rustfmt::skip]
 fn in_a_swept_prediction() {
     let predicted = |it: &Checked, vector: f64, slip: f64| {
@@ -121,7 +141,7 @@ fn in_a_map() {
         ("the error in z", |_, along| along.z_error = 3.0, 6.0),
         ("the entries", |it, along| (it.unseen.whitened, along.residual) = (2.0, 3.0), 6.0),
         ("the sums, which do not cancel", |it, along| (it.sum_error, along.reach.solution) = (1.0, 3.0), 6.0),
-        ("the noise", |it, along| (it.noise_error, along.reach.whitened) = (1.0, 1.0), 8.0 + 4.0),
+        ("the noise", |it, along| (it.noise_error, along.reach.whitened) = (1e-6, 1.0), 8e-6 + 4e-6),
     ]);
 
     let mut checked = blank();
