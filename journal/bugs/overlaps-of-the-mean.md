@@ -21,5 +21,17 @@ The residual was taken off that basis in one pass, and each later direction put 
 | nuggets below 1e-8, with a mean | 403 | 268 | 288 | 0 |
 | close pairs, with rough and smooth terms | 438 | 112 | 212 | 0 |
 
+On 800,000 sites, with a zero mean and with a constant one, the log-likelihood and the factor have the same bits as with 5f7bdd7f. These are the core-seconds of a first evaluation on one node of a busy machine, in turns:
+
+| Mean | 5f7bdd7f | Now |
+|---|---|---|
+| zero | 68.9, 74.1, 64.3 | 75.0, 67.7, 67.9 |
+| constant | 69.2, 72.8, 60.9 | 69.2, 66.4, 68.4 |
+| 1,000 levels, on 4,000 sites | 15.8, 14.7, 12.6 | 13.5, 14.4, 10.7 |
+
+One thing got worse. The false count made some attempts miss, so that double-double gave the coefficients' standard errors. In the worst such case that is known, those are now 0.37% off, where they were 0.05% off.
+
+**The review** of the lemma, which was independent, accepted it with seven small changes. It found two steps that were asserted and not proved: the size of the Gram matrix's entries, and the rounding of the sums `v'x`. The first is now measured, and the second charged.
+
 **Tests.** `numbers/a_loglik_with_plain_covariates_is_off_by_a_millionth` and `numbers/a_loglik_with_effects_and_a_covariate_is_off_by_more_than_1e_8` in `tests/bugs`; `tests/test_climb.py`, which runs the search briefly;
 and in `check`, `the_overlaps_that_are_left_are_charged` and `in_the_fit_of_the_mean`, which fail if a measured overlap is left out.

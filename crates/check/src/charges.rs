@@ -54,6 +54,7 @@ fn in_the_error_of_a_residual() {
         ("the entries", |it, along| { it.unseen.whitened = 2.0; with_norm(along, 3.0) }, 6.0),
         ("the data", |it, along| { it.unseen.whitened = 2.0 * it.entry_error; along.reach.data = WHOLE }, 2.0),
         ("noisy data", |it, _| noisy_data(it), 2.0),
+        ("the noise, with errors that cancel", |it, along| (it.noise_error, along.reach.z_error) = (1.0, 1.0), 28.0),
         ("the noise", |it, along| { it.noise_error = 3.0; along.reach.whitened = 1.0 }, 12.0),
     ]);
 }
@@ -79,7 +80,8 @@ fn in_a_quadratic_form() {
         ("noisy data", |it, along| { noisy_data(it); along.reach.whitened = 100.0 }, 400.0),
         ("the noise", |it, along| (it.noise_error, along.reach.whitened) = (1e-3, 100.0), 40.0),
         ("the sums w'z", |it, along| (it.gram_error, along.reach.whitened, along.reach.residual) = (1.0, 5.0, 1.0), 6.0),
-        ("the measure of the form", |_, along| along.reach.whitened = WHOLE, 96.0 * 4.0),
+        ("the measure of the form", |it, along| (it.spread, along.reach.whitened) = (4.0, WHOLE), 96.0 * 4.0),
+        ("the sums v'x", |it, along| (it.gram_error, along.solution, along.reach.data) = (1.0, 3.0, WHOLE), 6.0 * 17.0),
         ("the sums within stations", |it, _| within(it, WHOLE, 0.0), 40.0),
         ("the data within stations", |it, _| within(it, 1.0, WHOLE * WHOLE), 3.0),
     ]);
@@ -94,6 +96,11 @@ fn in_the_fit_of_the_mean() {
             ("the overlaps", |_, along| along.skew = 3.0, 3.0),
             ("their errors", |_, along| along.residual = 3.0, 9.0),
         ],
+    );
+
+    assert_eq!(
+        Grams { quadratic: [4.0, 30.0, 0.0, 9.0].map(Twofold::from).into(), ..Grams::zeros(2) }.spread(),
+        5.0
     );
 
     // An effect's direction may not have a length of 1, and its variance of zero is raised.

@@ -30,6 +30,8 @@ pub struct Direction {
 pub struct Reach {
     pub whitened: f64,
     pub residual: f64,
+    /// That of the error in `z`.
+    pub z_error: f64,
     /// In the 1-norm.
     pub solution: f64,
     /// That of the error in `v`, in roundoffs. Zero if the values are exactly as given.
@@ -52,6 +54,7 @@ impl Direction {
             reach: Reach {
                 whitened: length(&|it| it.reach.whitened),
                 residual: length(&|it| it.reach.residual),
+                z_error: length(&|it| it.reach.z_error),
                 solution: length(&|it| it.reach.solution),
                 data: length(&|it| it.reach.data),
             },

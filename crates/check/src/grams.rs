@@ -103,6 +103,16 @@ impl Grams {
         self.direction(algebra.residual(vector), sum_error)
     }
 
+    /// The most by which a form exceeds the product of its two vectors' lengths, as a factor: `lambda` of Lemma 18. It is 1 if they are exact.
+    pub(super) fn spread(&self) -> f64 {
+        /// The square of a shorter length may have underflowed.
+        const SHORTEST: f64 = 1e-150;
+        let diagonal = self.quadratic.iter().step_by(self.quadratic.len().isqrt() + 1);
+        let lengths = Vec::from_iter(diagonal.map(|square| square.hi.abs().sqrt().max(SHORTEST)));
+        let pairs = itertools::iproduct!(&lengths, &lengths).zip(&self.quadratic);
+        pairs.map(|((a, b), form)| form.hi.abs() / (a * b)).fold(1.0, f64::max)
+    }
+
     /// The computed `a' inv(Sigma) b`.
     pub fn between(&self, a: &Direction, b: &Direction) -> f64 {
         GramSchmidt::new(&self.quadratic).between(&a.weights, &b.weights).hi
@@ -164,6 +174,11 @@ impl Grams {
                     .map(|(weight, square)| weight.abs() * square.hi.abs().sqrt())
                     .sum(),
                 residual: reach(&self.residual),
+                z_error: weights
+                    .iter()
+                    .zip(self.asymmetry.chunks(PROBES))
+                    .map(|(weight, own)| weight.abs() * NORM_MARGIN * (dot(own, own) / PROBES as f64).sqrt())
+                    .sum(),
                 solution: weights.iter().zip(&self.absolute).map(|(weight, norm)| weight.abs() * norm).sum(),
                 data: weights
                     .iter()
