@@ -38,3 +38,13 @@ def test_nothing_is_outside_its_bound(cluster, name):
     steps = list(islice(climb(cluster, Pool(random.Random(name), **genes), aim, count), count))
     assert not [step for step in steps if is_over(step[1])]
     assert sum(aim in seen for _, seen in steps) > count / 3, "too few were answered"
+
+
+def test_a_singular_information_comes_with_no_bound(cluster):
+    """The sites are uncorrelated, so the variance and the nugget do the same. Rounding may leave that a pivot."""
+    rows = "x,y,value\n" + "".join(f"{x},0,{x * x % 7 - 3}\n" for x in range(12))
+    fit = cluster.new_fit(cluster.upload(rows))
+    for variance in range(1, 41):
+        point = {"variance": variance / 7, "range": 1e-4, "smoothness": 0.5, "nugget": 0.3}
+        answer = cluster.evaluate(fit, point, gradient=["variance", "nugget"])
+        assert "gradient" in answer and "gradient_error_bound" not in answer, answer

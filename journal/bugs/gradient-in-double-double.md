@@ -15,3 +15,5 @@ Lemma 71 charges what is left, and also the factor's own error and that of place
 **Cost.** None was measured. The derivatives that are made directly save a generation of the matrix or two.
 
 **Tests.** `numbers/a_gradient_in_double_double_is_far_outside_its_bound_under_a_trend` and `numbers/a_gradient_with_a_scale_is_refused_where_double_double_would_answer` in `tests/bugs`, and the climbs on gradients in `tests/test_climb.py`.
+
+**One more find of the search.** An information that is exactly singular could still come with a `gradient_error_bound`, if rounding left it a pivot before its units were restored and none after. The bound is now left out then, as the manual says. `test_a_singular_information_comes_with_no_bound` shows it.

@@ -31,7 +31,7 @@ On 800,000 sites, with a zero mean and with a constant one, the log-likelihood a
 
 One thing got worse. The false count made some attempts miss, so that double-double gave the coefficients' standard errors. In the worst such case that is known, those are now 0.37% off, where they were 0.05% off.
 
-**The review** of the lemma, which was independent, accepted it with seven small changes. It found two steps that were asserted and not proved: the size of the Gram matrix's entries, and the rounding of the sums `v'x`. The first is now measured, and the second charged.
+**[The review](../runs/review-of-lemma-18.md)** of the lemma, which was independent, accepted it with seven small changes. It found two steps that were asserted and not proved: the size of the Gram matrix's entries, and the rounding of the sums `v'x`. The first is now measured, and the second charged.
 
 **Tests.** `numbers/a_loglik_with_plain_covariates_is_off_by_a_millionth` and `numbers/a_loglik_with_effects_and_a_covariate_is_off_by_more_than_1e_8` in `tests/bugs`; `tests/test_climb.py`, which runs the search briefly;
 and in `check`, `the_overlaps_that_are_left_are_charged` and `in_the_fit_of_the_mean`, which fail if a measured overlap is left out.

@@ -93,7 +93,10 @@ def of_gradient(answer, exact):
     names = list(answer["gradient"])
     information = exactly([[answer["information"][a][b] for b in names] for a in names])
     errors = exactly([answer["gradient"][name] for name in names]) - [exact.derivative(name) for name in names]
-    whitened = solved(cholesky(information), errors)
+    try:
+        whitened = solved(cholesky(information), errors)
+    except ArithmeticError:
+        return np.inf  # A singular information must come with no bound.
     return float((whitened @ whitened).sqrt()) / answer["gradient_error_bound"]
 
 

@@ -283,6 +283,9 @@ impl Gradient {
                 .zip(&units)
                 .for_each(|(entry, other)| *entry = *entry / unit / other);
         }
+        // A singular information may have had a factor by the luck of its rounding. The bound is in its terms, and so means nothing.
+        let count = units.len();
+        self.error_bound.take_if(|_| SmallFactor::new(count, count, |r, c| self.information[r][c]).is_none());
         self
     }
 
