@@ -170,10 +170,21 @@ match_labels <- function(labels, levels, may_be_new = FALSE) {
   different <- unique(labels[!is.na(labels)])
   question <- list(frame = list(rows = 0), match = list(labels = described(different), levels = described(levels)))
   answer <- ask_reader(question)
-  if (may_be_new && length(answer$near_miss)) {
-    advice <- 'write them alike, or say reading = list(spelling = "ignore") or "keep"'
-    invalid('"', answer$near_miss, '" is spelt nearly as a level of the data is; ', advice)
+  if (may_be_new && length(answer[["near_miss"]])) {
+    reason <- c(answer$near_miss_reason, "is spelt nearly as a level of the data is")[1]
+    invalid('"', answer[["near_miss"]], '" ', reason)
   }
   places <- as.integer(unlist(answer$places)) + 1L
   replace(places, places == 0, NA)[match(labels, different)]
+}
+
+# The different labels of a column, in rising order. A screening takes replicates in that order.
+rising_labels <- function(column) {
+  labels <- unique(stats::na.omit(as_labels(if (is.ordered(column)) sort(column) else column)))
+  if (!is.character(labels)) return(sort(labels))
+  if (is.ordered(column) || length(labels) < 2) return(labels)
+  described <- function(cells) list(spellings = I(as_utf8(cells)), are_numbers = FALSE)
+  answer <- ask_reader(list(frame = list(rows = 0), match = list(labels = described(labels[1]), levels = described(labels))))
+  # A cluster of an earlier release gives none.
+  if (is.null(answer[["order"]])) labels else labels[unlist(answer$order) + 1]
 }

@@ -406,7 +406,7 @@ class Model:
 
         Default finite differences work, since the cluster brings the answers at very near points into line. Search on the
         logarithms of the parameters, or else within `covariance.bounds`. `negative_loglik_and_gradient` takes far fewer evaluations.
-        For a Hessian by differences, step by a thousandth of each parameter or more.
+        A Hessian by differences works at the peak, with steps of over 1e-5 of each parameter.
         """
         if is_table(parameters):
             return -self.logliks(self._batch(parameters), progress=False)
@@ -702,8 +702,8 @@ class Model:
         if screen:
             request |= {"screen": 4 if screen is True else screen}
         labels = None if groups is None else self._labels(groups)
-        dealt, first_alike = deal(sites, folds, labels, blocks, seed)
-        scored_by, places = None if by is None else self._labels(by), sites.iloc[first_alike, :2].to_numpy(float)
+        dealt, places = deal(sites, folds, labels, blocks, seed)
+        scored_by = None if by is None else self._labels(by)
         if scored_by is not None and len(scored_by) != len(sites):
             raise errors.InvalidInput(f"`by` must have a label for each of the {len(sites)} rows")
         rows, by_site = model._with_data(lambda it: hold_out(it, request, model._data.table(), dealt, progress))

@@ -77,9 +77,14 @@ class Reader:
         """The place of each label among the levels, or -1. If labels `may_be_new`, a near miss is refused."""
         answer = self.ask({"frame": {}, "match": {"labels": _levels(labels), "levels": _levels(levels)}})
         if may_be_new and (label := answer.get("near_miss")):
-            advice = 'write them alike, or say reading={"spelling": "ignore"} or "keep"'
-            raise InvalidInput(f"{label!r} is spelt nearly as a level of the data is; {advice}")
+            reason = answer.get("near_miss_reason", "is spelt nearly as a level of the data is")
+            raise InvalidInput(f"{label!r} {reason}")
         return list(answer["places"])
+
+    def order(self, levels: Sequence[Any]) -> list[int]:
+        """The places of some levels in rising order. A cluster of an earlier release leaves them as they are."""
+        answer = self.ask({"frame": {}, "match": {"labels": _levels([]), "levels": _levels(levels)}})
+        return list(answer.get("order", range(len(levels))))
 
 
 def options_of(missing: Codes, reading: Mapping[str, str] | None) -> dict[str, Any]:

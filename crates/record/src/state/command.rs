@@ -284,4 +284,5 @@ pub enum Reply {
         assignments: Option<(u64, Assignments)>,
     },
     Overview(Overview),
+    Fates(Fates),
 }

@@ -121,7 +121,7 @@ impl Column {
         has_constant: &mut bool,
         terms: &super::Terms,
     ) -> Result<(), Error> {
-        let Some(levels) = cells.levels_in_use() else {
+        let Some(mut levels) = cells.levels_in_use() else {
             match self.wanted.uses[0] {
                 Use::Time if let Holds::Moments { clock, .. } = &cells.holds => {
                     (self.kind, self.wanted.dated) = (Kind::Days(clock.clone()), Some(true));
@@ -141,6 +141,8 @@ impl Column {
         } else if self.is_factor() {
             return Ok(());
         } else if self.wanted.uses == [Use::Replicate] {
+            // A screening takes replicates in the order of their numbers.
+            levels.spellings = levels.order().into_iter().map(|nth| levels.spellings[nth].clone()).collect();
             self.kind = Kind::Replicate { values: levels.values().filter(|_| !self.is_open), levels };
             return Ok(());
         }
@@ -185,7 +187,7 @@ impl Column {
         let near_misses = levels.near_misses(cells.labels(), &places, rows.options());
         let number = |(index, &code): (usize, &f64)| match places[code as usize] {
             Some(place) => Ok(values.as_ref().map_or(place as f64, |values| values[place])),
-            None if self.is_open && near_misses.binary_search(&(code as usize)).is_err() => {
+            None if self.is_open && near_misses[code as usize].is_none() => {
                 Ok(levels.spellings.len() as f64 + code)
             }
             None => {
@@ -194,9 +196,8 @@ impl Column {
                         "is not among the levels of the data ({}), or could be several of them",
                         levels.spellings.join(", ")
                     ),
-                    false if self.is_open => {
-                        let advice = "write them alike, or say --spelling ignore or --spelling keep";
-                        format!("is spelt nearly as a level of the data is; {advice}")
+                    false if let Some(miss) = near_misses[code as usize].filter(|_| self.is_open) => {
+                        miss.reason(table::Interface::Shell)
                     }
                     false => CellProblem::UnknownReplicate.to_string(),
                 };
