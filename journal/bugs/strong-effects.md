@@ -25,6 +25,8 @@ Core-seconds of a first point, from one run each on a busy machine. The field ha
 | 24,000 | 52 | 100 | | 4.3 |
 | 70,000 | 52 | 1 | 145 to 216, as it was found | 12 |
 
+The independent review found a gap in the first version. Lemma 30 pools directions, which loses their weights' signs, and those were recombined afterwards. They are now pooled last (`directions_are_pooled_after_they_are_recombined`). No answer was seen outside its bound for it.
+
 **Cost.** With effects, the sizes of the solutions wait for the first fit. Without, the graph is as it was, and the tolerances' summary has one more number.
 
 **Not mended.** The sums `w'z` are still in double and vector by vector. With effects of 1,000 times the field's deviation they take 24 tolerances, and the forms are measured again. With 100 times they take a quarter of one.

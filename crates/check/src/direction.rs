@@ -3,6 +3,8 @@
 use serde::Serialize;
 use tile::Twofold;
 
+use super::far_field::FarFieldBounds;
+
 /// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Direction {
@@ -22,6 +24,9 @@ pub struct Direction {
     pub solution: f64,
     /// The lengths that its rounding errors are in proportion to.
     pub reach: Reach,
+    /// If it is [pooled](Self::pooled): its weights on the vectors that the far field multiplied, in the check's first pass and in its second.
+    /// Its own have lost their signs, so these no longer follow from them.
+    pub(super) multiplied: Option<[Vec<f64>; 2]>,
 }
 
 /// The lengths of a direction's `w`, `z`, `x` and `v` by the triangle inequality, as if nothing in the combination
@@ -41,10 +46,20 @@ pub struct Reach {
 impl Direction {
     /// One that stands for `some` in a bound. Each of its numbers is the root of the sum of their squares, so a bound that adds up
     /// products of such numbers is at least the Frobenius norm of their own bounds (Lemma 30).
-    pub(super) fn pooled(some: &[Self]) -> Self {
+    /// `passes` are the far field's bounds in each.
+    pub(super) fn pooled(some: &[Self], passes: [Option<&FarFieldBounds>; 2]) -> Self {
+        let pooled_weights = |far: Option<&FarFieldBounds>| {
+            let each = Vec::from_iter(
+                some.iter().map(|it| far.map_or_else(|| it.weights.clone(), |far| far.weights_of(it))),
+            );
+            Vec::from_iter(
+                (0..each[0].len()).map(|at| each.iter().map(|it| it[at] * it[at]).sum::<f64>().sqrt()),
+            )
+        };
         let length = |of: &dyn Fn(&Self) -> f64| some.iter().map(|it| of(it).powi(2)).sum::<f64>().sqrt();
         Self {
-            weights: (0..some[0].weights.len()).map(|at| length(&|it| it.weights[at])).collect(),
+            weights: pooled_weights(None),
+            multiplied: Some(passes.map(pooled_weights)),
             quadratic: some.iter().map(|it| it.quadratic.hi.abs()).sum(),
             skew: length(&|it| it.skew),
             residual: length(&|it| it.residual),

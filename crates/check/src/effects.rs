@@ -8,6 +8,7 @@ use covariance::{BLOCKS, Blocks};
 use serde::Serialize;
 use tile::Twofold;
 
+use super::far_field::FarFieldBounds;
 use super::{Direction, ROUNDOFF};
 
 /// A variance that adds less than this to every row is raised, so that the ridge is finite. The bound allows for that.
@@ -65,10 +66,10 @@ impl Effects {
     }
 
     /// A `basis` with their own directions [pooled](Direction::pooled) into a few. A bound for each pair would take too long.
-    pub(super) fn pooled(&self, basis: &[Direction]) -> Vec<Direction> {
+    pub(super) fn pooled(&self, basis: &[Direction], passes: [Option<&FarFieldBounds>; 2]) -> Vec<Direction> {
         let (own, others) = basis.split_at(self.levels.min(basis.len()));
         own.chunks(self.levels.div_ceil(POOLS).max(1))
-            .map(Direction::pooled)
+            .map(|some| Direction::pooled(some, passes))
             .chain(others.iter().cloned())
             .collect()
     }

@@ -189,6 +189,7 @@ impl FarFieldSums {
             own_differences: roots(&self.own_differences),
             witness: self.witnessed(),
             recombination: self.recombination.clone(),
+            is_second: false,
             weights: fine.weights.iter().zip(&fine.coefficients).map(|(a, b)| (a + b).sqrt()).collect(),
         }
     }
@@ -222,12 +223,22 @@ pub(super) struct FarFieldBounds {
     /// [`FarFieldSums::witnessed`], for each pair of the data's vectors.
     witness: Vec<f64>,
     recombination: Recombination,
+    /// Whether they are of the check's second pass.
+    is_second: bool,
 }
 
 impl FarFieldBounds {
+    /// The same, as those of a second pass.
+    pub fn of_second_pass(self) -> Self {
+        Self { is_second: true, ..self }
+    }
+
     /// A direction's weights on the vectors that were multiplied.
     pub fn weights_of(&self, direction: &Direction) -> Vec<f64> {
-        self.recombination.weights(&direction.weights)
+        match &direction.multiplied {
+            Some(pooled) => pooled[usize::from(self.is_second)].clone(),
+            None => self.recombination.weights(&direction.weights),
+        }
     }
 
     /// Bounds the fine operator's error in `x_a' Sigma x_b` (Lemma 14). To the proved error of interpolation we add the
@@ -262,6 +273,22 @@ fn along(weights: &[f64], norms: &[f64]) -> f64 {
 mod tests {
     use super::*;
     use crate::probes::tests::log_chance_of_overlap;
+
+    /// Pooled first, the two would have the weights 10.05 and 1, and so 0.05 and 1 on what was multiplied.
+    #[test]
+    fn directions_are_pooled_after_they_are_recombined() {
+        let (recombination, _) = Recombination::from_numbers(&[1.0, 2.0, 0.0, 10.0, 0.0], 3);
+        let bounds = |recombination: Recombination| {
+            let sums = FarFieldSums { recombination, own_squares: vec![0.0; 2], ..FarFieldSums::default() };
+            sums.bounds(&Sensitivity::default(), &crate::fixtures::PLAIN, 0.0)
+        };
+        let (first, second) = (bounds(recombination), bounds(Recombination::default()).of_second_pass());
+        let along = |weights: [f64; 3]| Direction { weights: weights.into(), ..Grams::zeros(3).values(0.0) };
+        let pooled =
+            Direction::pooled(&[[0.0, 1.0, 0.0], [0.0, 10.0, 1.0]].map(along), [Some(&first), Some(&second)]);
+        assert_eq!(first.weights_of(&pooled), [0.0, 1.0, 1.0]);
+        assert_eq!(second.weights_of(&pooled), [0.0, 101_f64.sqrt(), 1.0]);
+    }
 
     /// Lemma 3, with `exp(-38)` in place of `exp(-28.3)`.
     #[test]

@@ -187,6 +187,7 @@ impl Grams {
                     .sum(),
             },
             weights,
+            multiplied: None,
         }
     }
 }

@@ -23,6 +23,8 @@ pub(super) struct Layout {
     pub points: Vec<[f64; 3]>,
     /// The first row of each site, and then the number of rows.
     starts: Vec<usize>,
+    /// For each row, the first one that is the same in all that is read.
+    alike: Vec<u32>,
     /// Of the sites.
     tree: Tree,
 }
@@ -38,11 +40,18 @@ impl Layout {
             (0..rows.len()).filter(|&row| row == 0 || points[row] != points[row - 1]).collect_vec();
         let tree = tree_of(starts.iter().map(|&row| points[row]));
         starts.push(rows.len());
-        Self { in_file: rows, points, starts, tree }
+        let mut alike = Vec::with_capacity(rows.len());
+        for same in rows.chunk_by(|&a, &b| key(a).eq(key(b))) {
+            alike.resize(alike.len() + same.len(), alike.len() as u32);
+        }
+        Self { in_file: rows, points, starts, alike, tree }
     }
 
     /// The nearest other rows. Where more are equally near than are wanted, it takes some that are evenly spread in their order.
+    ///
+    /// Rows that are alike are in no order, though a model may tell them apart by their times. So all have the first one's neighbours.
     pub fn neighbours(&self, row: usize) -> Vec<usize> {
+        let row = self.alike[row] as usize;
         let mut sites = self.tree.nearest_neighbor_iter_with_distance_2(self.points[row]).peekable();
         let mut near = Vec::with_capacity(NEIGHBOURS);
         while near.len() < NEIGHBOURS
