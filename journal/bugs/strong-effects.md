@@ -25,7 +25,7 @@ Core-seconds of a first point, from one run each on a busy machine. The field ha
 | 24,000 | 52 | 100 | | 4.3 |
 | 70,000 | 52 | 1 | 145 to 216, as it was found | 12 |
 
-The independent review found a gap in the first version. Lemma 30 pools directions, which loses their weights' signs, and those were recombined afterwards. They are now pooled last (`directions_are_pooled_after_they_are_recombined`). No answer was seen outside its bound for it.
+[The independent review](../runs/review-of-lemmas-71-and-72.md) found a gap in the first version. Lemma 30 pools directions, which loses their weights' signs, and those were recombined afterwards. They are now pooled last (`directions_are_pooled_after_they_are_recombined`). No answer was seen outside its bound for it.
 
 **Cost.** With effects, the sizes of the solutions wait for the first fit. Without, the graph is as it was, and the tolerances' summary has one more number.
 

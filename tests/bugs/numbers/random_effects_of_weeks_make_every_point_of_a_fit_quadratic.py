@@ -19,8 +19,11 @@ Cause: everything that steers the far field goes by the first of the data's vect
   every entry. It is no floor: the miss is by a few per cent, and the term fell with the budget. A slope's knots, and a
   scale by a factor, miss their first attempt in the same way.
 
-A right program answers each point by the far field, at its first attempt.
+A right program answers each point by the far field, at its first attempt, and measures nothing again.
 """
+
+import os
+from pathlib import Path
 
 import _numbers_levels as levels
 from _numerics_common import one_node, upload
@@ -33,10 +36,16 @@ rng, table = levels.drawn(SITES, POINT)
 table["week"] = rng.integers(1, WEEKS + 1, SITES)
 table["value"] += rng.normal(size=WEEKS + 1)[table.week]
 
+os.environ["CHOLLA_LOG"] = "likelihood=debug"
 with one_node() as cluster:
     fit = cluster.new_fit(upload(cluster, table))
     found = [cluster.evaluate(fit, POINT | {"range": reach}, mean={}, effects="week") for reach in (200.0, 210.0)]
+    log = Path(cluster.nodes[0]["log"]).read_text()
 
-assert all(answer["state"] == "saved" for answer in found), found
+assert all(answer["state"] == "saved" for answer in found) and "the bound is" in log, found
 courses = [(answer["report"]["product"], len(answer["report"]["retries"])) for answer in found]
-verdict(courses != [("far_field", 0)] * 2, f"the two points' products and retries are {courses}")
+again = log.count("measuring again")
+verdict(
+    courses != [("far_field", 0)] * 2 or again > 0,
+    f"the points' products and retries are {courses}, and they measure again {again} times",
+)

@@ -16,14 +16,14 @@ triangle inequality, and so lose that cancellation. With CHOLLA_LOG=likelihood=d
 not fall with the budget. So only Lemma 19(a) is left, which is quadratic. This differs from
 random_effects_of_weeks_make_every_point_of_a_fit_quadratic.py, which one more tightening would cure.
 
-A right program answers at its first attempt, and measures nothing again.
+A right program answers each point by the far field at its first attempt, and measures nothing again.
 """
 
 import os
 from pathlib import Path
 
 import _numbers_levels as levels
-from _numerics_common import evaluate, one_node
+from _numerics_common import one_node, upload
 from verdict import verdict
 
 SITES, WEEKS = 24_000, 52
@@ -35,9 +35,16 @@ table["value"] += 8 * rng.normal(size=WEEKS + 1)[table.week]
 
 os.environ["CHOLLA_LOG"] = "likelihood=debug"
 with one_node() as cluster:
-    answer = evaluate(cluster, table, POINT, mean={"reml": True}, effects="week")
+    found = []
+    for mean in {}, {"reml": True}:
+        fit = cluster.new_fit(upload(cluster, table))
+        found += [cluster.evaluate(fit, POINT | {"range": it}, mean=mean, effects="week") for it in (200.0, 210.0)]
     log = Path(cluster.nodes[0]["log"]).read_text()
 
-assert answer["state"] == "saved" and "the bound is" in log, answer
-retries, again = len(answer["report"]["retries"]), log.count("measuring again")
-verdict(retries + again > 0, f"it takes {retries} retries, and measures again {again} times")
+assert all(answer["state"] == "saved" for answer in found) and "the bound is" in log, found
+courses = [(answer["report"]["product"], len(answer["report"]["retries"])) for answer in found]
+again = log.count("measuring again")
+verdict(
+    courses != [("far_field", 0)] * 4 or again > 0,
+    f"the points' products and retries are {courses}, and they measure again {again} times",
+)
