@@ -3,8 +3,6 @@
 use serde::Serialize;
 use tile::Twofold;
 
-use super::far_field::FarFieldBounds;
-
 /// A linear combination of the data's vectors, with bounds on the lengths of what the solves made of it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Direction {
@@ -46,20 +44,18 @@ pub struct Reach {
 impl Direction {
     /// One that stands for `some` in a bound. Each of its numbers is the root of the sum of their squares, so a bound that adds up
     /// products of such numbers is at least the Frobenius norm of their own bounds (Lemma 30).
-    /// `passes` are the far field's bounds in each.
-    pub(super) fn pooled(some: &[Self], passes: [Option<&FarFieldBounds>; 2]) -> Self {
-        let pooled_weights = |far: Option<&FarFieldBounds>| {
-            let each = Vec::from_iter(
-                some.iter().map(|it| far.map_or_else(|| it.weights.clone(), |far| far.weights_of(it))),
-            );
+    /// `multiplied` gives a direction's weights on what the far field multiplied, in the first pass or in the second.
+    pub(super) fn pooled(some: &[Self], multiplied: impl Fn(usize, &Self) -> Vec<f64>) -> Self {
+        let pooled_weights = |of: &dyn Fn(&Self) -> Vec<f64>| {
+            let each = Vec::from_iter(some.iter().map(of));
             Vec::from_iter(
                 (0..each[0].len()).map(|at| each.iter().map(|it| it[at] * it[at]).sum::<f64>().sqrt()),
             )
         };
         let length = |of: &dyn Fn(&Self) -> f64| some.iter().map(|it| of(it).powi(2)).sum::<f64>().sqrt();
         Self {
-            weights: pooled_weights(None),
-            multiplied: Some(passes.map(pooled_weights)),
+            weights: pooled_weights(&|it| it.weights.clone()),
+            multiplied: Some([0, 1].map(|pass| pooled_weights(&|it| multiplied(pass, it)))),
             quadratic: some.iter().map(|it| it.quadratic.hi.abs()).sum(),
             skew: length(&|it| it.skew),
             residual: length(&|it| it.residual),

@@ -68,8 +68,11 @@ impl Effects {
     /// A `basis` with their own directions [pooled](Direction::pooled) into a few. A bound for each pair would take too long.
     pub(super) fn pooled(&self, basis: &[Direction], passes: [Option<&FarFieldBounds>; 2]) -> Vec<Direction> {
         let (own, others) = basis.split_at(self.levels.min(basis.len()));
+        let multiplied = |pass: usize, along: &Direction| {
+            passes[pass].map_or_else(|| along.weights.clone(), |far| far.weights_of(along))
+        };
         own.chunks(self.levels.div_ceil(POOLS).max(1))
-            .map(|some| Direction::pooled(some, passes))
+            .map(|some| Direction::pooled(some, multiplied))
             .chain(others.iter().cloned())
             .collect()
     }

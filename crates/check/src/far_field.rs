@@ -284,8 +284,9 @@ mod tests {
         };
         let (first, second) = (bounds(recombination), bounds(Recombination::default()).of_second_pass());
         let along = |weights: [f64; 3]| Direction { weights: weights.into(), ..Grams::zeros(3).values(0.0) };
-        let pooled =
-            Direction::pooled(&[[0.0, 1.0, 0.0], [0.0, 10.0, 1.0]].map(along), [Some(&first), Some(&second)]);
+        let pooled = Direction::pooled(&[[0.0, 1.0, 0.0], [0.0, 10.0, 1.0]].map(along), |pass, it| {
+            [&first, &second][pass].weights_of(it)
+        });
         assert_eq!(first.weights_of(&pooled), [0.0, 1.0, 1.0]);
         assert_eq!(second.weights_of(&pooled), [0.0, 101_f64.sqrt(), 1.0]);
     }
