@@ -8,7 +8,6 @@ use covariance::{BLOCKS, Blocks};
 use serde::Serialize;
 use tile::Twofold;
 
-use super::far_field::FarFieldBounds;
 use super::{Direction, ROUNDOFF};
 
 /// A variance that adds less than this to every row is raised, so that the ridge is finite. The bound allows for that.
@@ -66,11 +65,12 @@ impl Effects {
     }
 
     /// A `basis` with their own directions [pooled](Direction::pooled) into a few. A bound for each pair would take too long.
-    pub(super) fn pooled(&self, basis: &[Direction], passes: [Option<&FarFieldBounds>; 2]) -> Vec<Direction> {
+    pub(super) fn pooled(
+        &self,
+        basis: &[Direction],
+        multiplied: impl Fn(usize, &Direction) -> Vec<f64> + Copy,
+    ) -> Vec<Direction> {
         let (own, others) = basis.split_at(self.levels.min(basis.len()));
-        let multiplied = |pass: usize, along: &Direction| {
-            passes[pass].map_or_else(|| along.weights.clone(), |far| far.weights_of(along))
-        };
         own.chunks(self.levels.div_ceil(POOLS).max(1))
             .map(|some| Direction::pooled(some, multiplied))
             .chain(others.iter().cloned())
