@@ -22,6 +22,9 @@ pub struct Direction {
     pub solution: f64,
     /// The lengths that its rounding errors are in proportion to.
     pub reach: Reach,
+    /// If it is [pooled](Self::pooled): its weights on the vectors that the far field multiplied, in the check's first pass and in its second.
+    /// Its own have lost their signs, so these no longer follow from them.
+    pub(super) multiplied: Option<[Vec<f64>; 2]>,
 }
 
 /// The lengths of a direction's `w`, `z`, `x` and `v` by the triangle inequality, as if nothing in the combination
@@ -30,6 +33,8 @@ pub struct Direction {
 pub struct Reach {
     pub whitened: f64,
     pub residual: f64,
+    /// That of the error in `z`.
+    pub z_error: f64,
     /// In the 1-norm.
     pub solution: f64,
     /// That of the error in `v`, in roundoffs. Zero if the values are exactly as given.
@@ -39,10 +44,18 @@ pub struct Reach {
 impl Direction {
     /// One that stands for `some` in a bound. Each of its numbers is the root of the sum of their squares, so a bound that adds up
     /// products of such numbers is at least the Frobenius norm of their own bounds (Lemma 30).
-    pub(super) fn pooled(some: &[Self]) -> Self {
+    /// `multiplied` gives a direction's weights on what the far field multiplied, in the first pass or in the second.
+    pub(super) fn pooled(some: &[Self], multiplied: impl Fn(usize, &Self) -> Vec<f64>) -> Self {
+        let pooled_weights = |of: &dyn Fn(&Self) -> Vec<f64>| {
+            let each = Vec::from_iter(some.iter().map(of));
+            Vec::from_iter(
+                (0..each[0].len()).map(|at| each.iter().map(|it| it[at] * it[at]).sum::<f64>().sqrt()),
+            )
+        };
         let length = |of: &dyn Fn(&Self) -> f64| some.iter().map(|it| of(it).powi(2)).sum::<f64>().sqrt();
         Self {
-            weights: (0..some[0].weights.len()).map(|at| length(&|it| it.weights[at])).collect(),
+            weights: pooled_weights(&|it| it.weights.clone()),
+            multiplied: Some([0, 1].map(|pass| pooled_weights(&|it| multiplied(pass, it)))),
             quadratic: some.iter().map(|it| it.quadratic.hi.abs()).sum(),
             skew: length(&|it| it.skew),
             residual: length(&|it| it.residual),
@@ -52,6 +65,7 @@ impl Direction {
             reach: Reach {
                 whitened: length(&|it| it.reach.whitened),
                 residual: length(&|it| it.reach.residual),
+                z_error: length(&|it| it.reach.z_error),
                 solution: length(&|it| it.reach.solution),
                 data: length(&|it| it.reach.data),
             },
