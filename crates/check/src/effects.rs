@@ -65,10 +65,14 @@ impl Effects {
     }
 
     /// A `basis` with their own directions [pooled](Direction::pooled) into a few. A bound for each pair would take too long.
-    pub(super) fn pooled(&self, basis: &[Direction]) -> Vec<Direction> {
+    pub(super) fn pooled(
+        &self,
+        basis: &[Direction],
+        multiplied: impl Fn(usize, &Direction) -> Vec<f64> + Copy,
+    ) -> Vec<Direction> {
         let (own, others) = basis.split_at(self.levels.min(basis.len()));
         own.chunks(self.levels.div_ceil(POOLS).max(1))
-            .map(Direction::pooled)
+            .map(|some| Direction::pooled(some, multiplied))
             .chain(others.iter().cloned())
             .collect()
     }
