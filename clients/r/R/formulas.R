@@ -29,33 +29,47 @@ without_subtracted <- function(formula, data, geometry = NULL) {
   formula
 }
 
-# Under `spelling = "ignore"`, a label has the spelling of its first row. Those that the `formulas` name get theirs.
-with_spelling_of <- function(formulas, data) {
+# Under `spelling = "ignore"`, a label has the spelling of its first row. Those that the `formulas` name get theirs,
+# unless a fit has `learnt` them.
+with_spelling_of <- function(formulas, data, learnt = NULL) {
   if (!identical(session$reader$options[["spelling"]], "ignore")) return(data)
   for (name in names(Filter(function(it) (is.character(it) || is.factor(it)) && !is_unread(it), data))) {
     texts <- unique(unlist(lapply(formulas, texts_beside, name, data)))
     if (!length(texts)) next
     labels <- if (is.factor(data[[name]])) levels(data[[name]]) else as.character(data[[name]])
     places <- match_labels(labels, texts)
-    labels <- ifelse(is.na(places), labels, texts[places])
+    labels <- ifelse(is.na(places) | labels %in% learnt[[name]], labels, texts[places])
     if (is.factor(data[[name]])) levels(data[[name]]) <- labels else data[[name]][] <- labels
   }
   data
 }
 
-# The strings in those variables of a `formula` that read the column of this `name`, in its constants and its functions.
+# The labels that a `formula` compares the bare column of this `name` with. Those that it makes of them are none.
 texts_beside <- function(formula, name, data) {
-  within <- function(code) {
-    if (is.name(code) && nzchar(code) && !as.character(code) %in% names(data)) {
-      code <- get0(as.character(code), environment(formula))
-    }
-    if (is.call(code)) return(unlist(lapply(as.list(code)[-1], within)))
-    # A table such as `clay[soil]` has its labels as names.
-    if (is.character(code)) c(code, names(code)) else if (is.atomic(code)) names(code)
+  scope <- list(data = data, env = environment(formula))
+  stats::na.omit(unlist(lapply(variables_in(formula, data), compared_with, name, scope), use.names = FALSE))
+}
+
+# The same for an `expression`, and for the user's own functions that it gives the column to. `callers` end a recursion.
+compared_with <- function(expression, name, scope, callers = NULL) {
+  if (!is.call(expression)) return(NULL)
+  arguments <- as.list(expression)[-1]
+  deeper <- lapply(Filter(is.call, arguments), compared_with, name, scope, callers)
+  is_column <- vapply(arguments, identical, NA, as.name(name))
+  if (!any(is_column)) return(deeper)
+  callee <- deparse1(expression[[1]])
+  own <- own_functions(expression[[1]], scope$env, callers)[[callee]]
+  if (!is.null(own)) {
+    formal <- names(Filter(function(it) identical(it, as.name(name)), as.list(match.call(own, expression))))[1]
+    return(c(deeper, compared_with(body(own), formal, list(env = environment(own)), c(callers, callee))))
   }
-  variables <- Filter(function(it) is.call(it) && name %in% all.vars(it), variables_in(formula, data))
-  bodies <- lapply(unlist(lapply(variables, own_functions, environment(formula))), body)
-  stats::na.omit(unlist(lapply(c(variables, bodies), within), use.names = FALSE))
+  named <- switch(callee,
+    "==" = , "!=" = , "%in%" = , is.element = , match = , relevel = , "[" = c(arguments[!is_column], NA)[[1]],
+    factor = , ordered = match.call(factor, expression)$levels
+  )
+  labels <- if (!has_columns(named, scope)) value_of(named, scope["env"])
+  # A table such as `clay[soil]` has its labels as names.
+  c(deeper, if (callee == "[") names(labels) else if (is.character(labels)) labels)
 }
 
 # Later rows for a fit must bring all that goes by row. `old$value` would still be that of the first rows.

@@ -21,7 +21,8 @@ check_scale <- function(marked, scale, danger) {
   if (is.null(marked) && !is_own) {
     invalid(
       "this prediction has lost the mark of its scale. If its formula had a plain response, say scale = \"value\". ",
-      "If it had one such as log(value), then ", danger, "; say scale = \"formula\" if you mean that scale"
+      "If it had one such as log(value), then ", danger, "; say scale = \"formula\" if you mean that scale. ",
+      "If it was joined from several predictions, their draws are independent, and no region may span them"
     )
   }
   if (!is.null(scale) && !(is_own && identical(scale, OWN_SCALE))) {
@@ -100,9 +101,10 @@ refuse_separate_draws <- function(prediction, table, members) {
   joined <- attr(prediction, "joined_draws")
   if (is.null(joined)) return()
   firsts <- lapply(joined, `[[`, "first")
-  by <- rep(vapply(joined, `[[`, "", "by"), lengths(firsts))[match(table[["draw1"]], unlist(firsts))][members$inside]
+  by <- rep(vapply(joined, `[[`, "", "by"), lengths(firsts))[match(table[["draw1"]], unlist(firsts))]
+  counts <- members$inside & members$weights > 0
   is_joint <- function(own) !anyNA(own) && all(own == own[1])
-  if (!length(by) || !all(tapply(by, members$regions[members$inside], is_joint))) {
+  if (!length(by) || !all(tapply(by[counts], members$regions[counts], is_joint))) {
     invalid(
       "a region has rows of several predictions, whose draws are independent; predict all its sites at once, ",
       "or use cholla_predict_regions()"

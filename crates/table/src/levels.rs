@@ -173,16 +173,21 @@ impl Levels {
             return vec![None; places.len()];
         }
         let search = Search::new(self, labels);
-        let fraction = |label: &str| label.parse::<f64>().ok().filter(|number| number.fract() != 0.0);
-        let (values, singles) =
-            (search.share(worth), search.share(|it| Some((fraction(it)? as f32).to_bits())));
+        // Single precision keeps six digits, so longer numbers, such as Julian days, may share one by right.
+        let rounded = |label: &str| {
+            let number = label.parse::<f64>().ok().filter(|number| number.fract() != 0.0)?;
+            let (single, is_short) = (number as f32, format!("{number:.5e}").parse() == Ok(number));
+            let is_stored = f64::from(single) == number && format!("{single:.5e}").parse() == Ok(single);
+            (is_short || is_stored).then_some(single.to_bits())
+        };
+        let (values, singles) = (search.share(worth), search.share(rounded));
         let (spellings, moments) = (search.share(|it| Some(skeleton(key(it)))), search.by_moment(options));
         let near_miss = |(nth, place): (usize, &Option<usize>)| match place {
             Some(_) => None,
             None if moments.iter().any(|it| it[nth].is_some()) => Some(NearMiss::Date),
             None if options.spelling == Some(Spelling::Keep) => None,
             None if values[nth] || singles[nth] => Some(NearMiss::Value),
-            None => spellings[nth].then_some(NearMiss::Spelling),
+            None => (spellings[nth] && options.spelling.is_none()).then_some(NearMiss::Spelling),
         };
         places.iter().enumerate().map(near_miss).collect()
     }
@@ -239,6 +244,7 @@ mod tests {
             ("0.1", "0.10000000149011612", Some(NearMiss::Value)),
             ("2024-02-04", "04/02/2024", Some(NearMiss::Date)),
             ("2024-02-04", "05/02/2024", None),
+            ("2460000.5", "2460000.5416666665", None),
             ("16777216", "16777217", None),
         ] {
             assert_eq!(sought(level, label, &Options::default()), (false, expected), "{label}");

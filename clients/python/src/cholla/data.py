@@ -205,6 +205,11 @@ class Data:
         rows = self.marks.zoned_alike(frame[complete], self.frame).copy()
         for name, use in uses.items():
             rows[name] = cells.matched(rows[name], self._labels(name, data[name]), use, source.reader, is_open=name not in known).array
+            # A formula may name a label that the data lacks.
+            texts = [text for it in self.all_terms if isinstance(it, Formula) for text in it.texts_beside(name)]
+            if texts and not (is_known := rows[name].isin(data[name])).all():
+                respelt = cells.spelt_as(list(dict.fromkeys(texts)), rows[name], source.reader)
+                rows[name] = rows[name].where(is_known, respelt)
         for name, width in widths.items():
             rows[name] = operands.spelt(rows[name], width)
         for terms in (it for it in self.all_terms if isinstance(it, Formula)):

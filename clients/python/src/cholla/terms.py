@@ -150,12 +150,10 @@ class Formula:
             return repr(state) if (state := self._spec.transform_state) else ""
 
     def texts_beside(self, column: str) -> list[str]:
-        """The strings in those of its expressions that read a `column`."""
+        """The labels that its expressions compare a bare `column` with."""
         factors = (it for side in (self._left, self._right) for term in side for it in term.factors if it.eval_method.value == "python")
-        trees = (_parsed(it.expr) for it in factors if column in dict(_uses([Term([it])])))
-        # The name in `Q("a name")` is a column's.
-        texts = (it.value for tree in trees for it in ast.walk(tree) if isinstance(it, ast.Constant) and isinstance(it.value, str))
-        return [it for it in dict.fromkeys(texts) if it != column]
+        named = (part for it in factors for node in ast.walk(_parsed(it.expr)) for part in _compared_with(node, column))
+        return list(dict.fromkeys(it.value for part in named for it in ast.walk(part) if isinstance(it, ast.Constant) and isinstance(it.value, str)))
 
     def check_what_is_taken_out(self) -> None:
         """Refuses a name that may be misspelt. A saved fit is not asked, since it keeps only the columns that it uses."""
@@ -261,6 +259,23 @@ def _with_parts_as_terms(text: str, columns: Sequence[str]) -> str:
     for part in reversed([it for it in names if it.token.partition(".dt.")[0] in columns]):
         text = text[: part.source_start] + text[part.source_start :].replace(part.token, f"I({part.token})", 1)
     return text
+
+
+def _compared_with(node: ast.AST, column: str) -> list[ast.expr]:
+    """The constants of one step of an expression that name labels of a `column`. Those that it maps labels to name none."""
+    match node:
+        case ast.Compare(left, [ast.Eq() | ast.NotEq()], [right]):
+            subject, others = (right, [left]) if isinstance(left, ast.Constant) else (left, [right])
+        case ast.Call(ast.Attribute(ast.Name("np"), "isin") | ast.Name("C"), [subject, *rest], keywords):
+            others = [*rest, *(it.value for it in keywords)]
+        case ast.Call(ast.Attribute(subject, "map" | "replace"), [ast.Dict(keys)]):
+            others = [it for it in keys if it]
+        case ast.Call(ast.Attribute(subject, "isin" | "eq" | "ne" | "replace"), [first, *_]):
+            others = [first]
+        case _:
+            return []
+    is_bare = (isinstance(subject, ast.Name) or _callee(subject) == "Q") and dict(_names(subject, Use.TERM)).keys() == {column}
+    return [it for it in others if is_bare and _callee(it) != "Q"]
 
 
 def _without_unused_categories(frame: pd.DataFrame, names: Collection[Any]) -> pd.DataFrame:

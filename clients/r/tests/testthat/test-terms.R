@@ -178,3 +178,17 @@ test_that("a limit is not recycled, and parts of a map may be joined if no regio
   expect_error(cholla_regions(joined, rep(1:2, each = 60)), "independent")
   expect_equal(cholla_regions(rbind(parts$a[1:9, ], parts$a[10:40, ]), rep(1, 40)), cholla_regions(parts$a, rep(1, 40)))
 })
+
+test_that("ignored spellings meet the labels of a table, of an own function, and of new sites alone", {
+  named <- in_file(transform(rows, kind = c("Urban", "rural", "road")))
+  sites <- transform(rows[1:3, ], kind = "Suburban")
+  sizes <- c(urban = 1, suburban = 1, rural = 0, road = 0)
+  towns <- c("urban", "suburban")
+  is_town <- function(label) label %in% towns
+  right <- fitted_with(value ~ town, transform(rows, town = c(1, 0, 0)))
+  for (formula in c(value ~ sizes[kind], value ~ I(kind %in% towns), value ~ is_town(kind))) {
+    expect_equal(fitted_with(formula, named, reading = list(spelling = "ignore"))$loglik, right$loglik)
+  }
+  fit <- fitted_with(value ~ I(kind %in% towns), named, reading = list(spelling = "ignore"))
+  expect_equal(predict(fit, sites)$mean, predict(right, transform(sites, town = 1))$mean)
+})
