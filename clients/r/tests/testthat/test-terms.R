@@ -185,6 +185,7 @@ test_that("ignored spellings meet the labels of a table, of an own function, and
   sizes <- c(urban = 1, suburban = 1, rural = 0, road = 0)
   towns <- c("urban", "suburban")
   is_town <- function(label) label %in% towns
+  environment(is_town) <- list2env(list(towns = towns), parent = globalenv())
   right <- fitted_with(value ~ town, transform(rows, town = c(1, 0, 0)))
   for (formula in c(value ~ sizes[kind], value ~ I(kind %in% towns), value ~ is_town(kind))) {
     expect_equal(fitted_with(formula, named, reading = list(spelling = "ignore"))$loglik, right$loglik)

@@ -152,9 +152,10 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     }
     if options.map.is_some() && data.layer_names().iter().any(|name| places.are_stacked_by(name)) {
         let remedy = "list the sites of one, or drop --map";
-        return Err(
-            invalid(format!("a map shows one time, replicate or pollutant at each place; {remedy}")).into()
-        );
+        return Err(invalid(format!(
+            "a map shows one time or replicate at each place, and one pollutant; {remedy}"
+        ))
+        .into());
     }
     if options.polygons.is_some() || out.as_ref().is_some_and(|out| out.is_tiff) {
         places.check_east_is_first()?;
