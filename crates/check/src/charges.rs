@@ -54,6 +54,7 @@ fn in_the_error_of_a_residual() {
         ("the entries", |it, along| { it.unseen.whitened = 2.0; with_norm(along, 3.0) }, 6.0),
         ("the data", |it, along| { it.unseen.whitened = 2.0 * it.entry_error; along.reach.data = WHOLE }, 2.0),
         ("noisy data", |it, _| noisy_data(it), 2.0),
+        ("the noise, with errors that cancel", |it, along| (it.noise_error, along.reach.z_error) = (1.0, 1.0), 28.0),
         ("the noise", |it, along| { it.noise_error = 3.0; along.reach.whitened = 1.0 }, 12.0),
     ]);
 }
@@ -79,10 +80,36 @@ fn in_a_quadratic_form() {
         ("noisy data", |it, along| { noisy_data(it); along.reach.whitened = 100.0 }, 400.0),
         ("the noise", |it, along| (it.noise_error, along.reach.whitened) = (1e-3, 100.0), 40.0),
         ("the sums w'z", |it, along| (it.gram_error, along.reach.whitened, along.reach.residual) = (1.0, 5.0, 1.0), 6.0),
-        ("the measure of the form", |_, along| along.reach.whitened = WHOLE, 96.0 * 4.0),
+        ("the measure of the form", |it, along| (it.spread, along.reach.whitened) = (4.0, WHOLE), 96.0 * 4.0),
+        ("the sums v'x", |it, along| (it.gram_error, along.solution, along.reach.data) = (1.0, 3.0, WHOLE), 6.0 * 17.0),
         ("the sums within stations", |it, _| within(it, WHOLE, 0.0), 40.0),
         ("the data within stations", |it, _| within(it, 1.0, WHOLE * WHOLE), 3.0),
     ]);
+}
+
+#[test]
+fn in_the_fit_of_the_mean() {
+    let with_itself = |it: &Checked| it.defects.coupling(&it.residual, std::slice::from_ref(&it.residual));
+    assert_charged(
+        with_itself,
+        &[
+            ("the overlaps", |_, along| along.skew = 3.0, 3.0),
+            ("their errors", |_, along| along.residual = 3.0, 9.0),
+        ],
+    );
+
+    assert_eq!(
+        Grams { quadratic: [4.0, 30.0, 0.0, 9.0].map(Twofold::from).into(), ..Grams::zeros(2) }.spread(),
+        5.0
+    );
+
+    // An effect's direction may not have a length of 1, and its variance of zero is raised.
+    let along = Direction { weights: vec![0.0, 1e-35], quadratic: 1.25.into(), ..blank().residual };
+    let blocks = covariance::Blocks([0, 1, 0, 0, 0]);
+    let effects = Effects { levels: 1, blocks, loadings: [1e10; _], ..Effects::NONE };
+    let raised = effects.raised(&[0.0, 0.0, 0.0, 1e70].map(Twofold::from));
+    let (logdet, error) = effects.logdet(&[along], raised, 2.0);
+    assert!((logdet.hi - 0.25).abs() < 1e-12 && (error - 6.0).abs() < 1e-12, "{logdet:?} {error}");
 }
 
 #[test]
@@ -121,7 +148,7 @@ fn in_a_map() {
         ("the error in z", |_, along| along.z_error = 3.0, 6.0),
         ("the entries", |it, along| (it.unseen.whitened, along.residual) = (2.0, 3.0), 6.0),
         ("the sums, which do not cancel", |it, along| (it.sum_error, along.reach.solution) = (1.0, 3.0), 6.0),
-        ("the noise", |it, along| (it.noise_error, along.reach.whitened) = (1.0, 1.0), 8.0 + 4.0),
+        ("the noise", |it, along| (it.noise_error, along.reach.whitened) = (1e-6, 1.0), 8e-6 + 4e-6),
     ]);
 
     let mut checked = blank();
