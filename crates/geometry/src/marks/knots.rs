@@ -26,7 +26,7 @@ const MOST_CELLS: f64 = (1_u64 << 50) as f64;
 const MOST_RINGS: f64 = (1_u64 << 40) as f64;
 
 /// One random effect of a varying coefficient. Those of one coefficient sort together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Knot {
     /// The place of its column among the [slopes](super::Marks::slopes).
     pub slope: u8,
@@ -54,10 +54,14 @@ pub(crate) struct Loaded {
 impl Loaded {
     /// On knots that are a `step` apart, if its columns have these `slopes`. Each is rounded once, and none is exactly zero.
     pub fn loadings(&self, step: f64, slopes: impl Iterator<Item = f64>) -> Vec<(Knot, f64)> {
+        rounded(self.precise_loadings(step, slopes))
+    }
+
+    fn precise_loadings(&self, step: f64, slopes: impl Iterator<Item = f64>) -> Vec<(Knot, Twofold)> {
         let (weights, replicate) = (self.weights(step), self.replicate);
         let of_slope = |(value, slope): (f64, u8)| {
             let gained = Twofold::product_of(value, GAIN[0]) / GAIN[1];
-            weights.iter().map(move |&(cell, weight)| (Knot { slope, replicate, cell }, (weight * gained).hi))
+            weights.iter().map(move |&(cell, weight)| (Knot { slope, replicate, cell }, weight * gained))
         };
         slopes.zip(0..).filter(|it| it.0 != 0.0).flat_map(of_slope).collect()
     }
@@ -86,6 +90,10 @@ impl Loaded {
         }
         all
     }
+}
+
+fn rounded(loadings: Vec<(Knot, Twofold)>) -> Vec<(Knot, f64)> {
+    loadings.into_iter().map(|(knot, loading)| (knot, loading.hi)).collect()
 }
 
 /// The quadratic B-splines that are not zero at a `position`, by their middle cells. Cell `k` begins at `k * step`.
@@ -122,13 +130,25 @@ impl Sites {
 impl MarkedSites {
     /// A row's loadings. It has none unless some coefficients vary.
     pub fn loadings(&self, row: usize) -> Vec<(Knot, f64)> {
+        rounded(self.precise_loadings(row))
+    }
+
+    /// The same in double-double.
+    pub fn precise_loadings(&self, row: usize) -> Vec<(Knot, Twofold)> {
         if self.slopes.is_empty() {
             return Vec::new();
         }
         let is_geographic = self.sites.degrees().is_some();
         let loaded =
             Loaded { place: self.sites.on_the_map(row), is_geographic, replicate: self.replicate(row) };
-        loaded.loadings(self.schema.marks.knots, self.slopes.iter().map(|column| column[row]))
+        loaded.precise_loadings(self.schema.marks.knots, self.slopes.iter().map(|column| column[row]))
+    }
+
+    /// The loadings that a row would have on the knots of one `slope`, if its column were 1 and there were no replicates.
+    pub fn knot_weights(&self, row: usize, slope: usize) -> Vec<(Knot, f64)> {
+        let is_geographic = self.sites.degrees().is_some();
+        let loaded = Loaded { place: self.sites.on_the_map(row), is_geographic, replicate: 0 };
+        loaded.loadings(self.schema.marks.knots, (0..=slope).map(|nth| f64::from(nth == slope)))
     }
 
     /// See [`knots_among`].
