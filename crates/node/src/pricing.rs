@@ -205,15 +205,6 @@ pub fn is_too_dear(demand: &Demand, most_seconds: Option<u64>) -> bool {
     most_seconds.is_some_and(|most| demand.work.div_ceil(1000) > most)
 }
 
-/// Whether an attempt on so many `rows` is within a quota. A row of attempts for a gradient shares one.
-pub fn is_affordable(attempt: &Attempt, rows: usize, machine: Machine, most_seconds: Option<u64>) -> bool {
-    let each = demand_of(attempt, rows, machine);
-    !is_too_dear(
-        &Demand { work: each.work.saturating_mul(attempt.attempts_in_its_row() as u64), ..each },
-        most_seconds,
-    )
-}
-
 /// What the cluster can give to the next attempt of a run on so many `rows`.
 pub struct Capacity<'a> {
     rows: usize,
@@ -226,6 +217,16 @@ pub struct Capacity<'a> {
 }
 
 impl<'a> Capacity<'a> {
+    /// For an evaluation that has yet to be submitted.
+    pub fn at_first(
+        rows: usize,
+        machine: Machine,
+        memories: &'a [Vec<u64>; 2],
+        most_seconds: Option<u64>,
+    ) -> Self {
+        Self { rows, machine, memories, survivors: 0, lost_a_node: false, most_seconds }
+    }
+
     pub fn after(run: &ledger::Run, machine: Machine, memories: &'a [Vec<u64>; 2]) -> Self {
         let (survivors, lost_a_node) = (run.survivors().len(), !run.handovers.is_empty());
         Self {
@@ -253,8 +254,13 @@ impl likelihood::Cluster for Capacity<'_> {
         }
     }
 
+    /// A row of attempts shares one quota. And a gradient that nobody asked for may not have the spare node, since a loss would
+    /// then change the answer's bits.
     fn allows(&self, attempt: &Attempt) -> bool {
-        is_affordable(attempt, self.rows, self.machine, self.most_seconds)
+        let each = demand_of(attempt, self.rows, self.machine);
+        let in_all = Demand { work: each.work.saturating_mul(attempt.attempts_in_its_row() as u64), ..each };
+        let is_unasked = attempt.needed_gradient().is_some() && !attempt.request().gradient.is_empty();
+        !is_too_dear(&in_all, self.most_seconds) && (!is_unasked || ledger::accepts(&self.memories[1], &each))
     }
 
     fn lost_a_node(&self) -> bool {

@@ -92,7 +92,7 @@ pub fn sequel(
         Ending::Unready(needs) => {
             let next = match admitted.is_untried() && !admitted.has_forgone_gradient() {
                 true => needs.added_to(admitted.clone(), allows),
-                false if needs.lack_a_gradient_in(admitted) => needs.added_to(plain(), allows),
+                false if !needs.agree_with(admitted) => needs.added_to(plain(), allows),
                 false => admitted.clone(),
             };
             Sequel::Attempt { next, awaits: needs.awaits }
@@ -261,6 +261,9 @@ mod tests {
             ("taught", needs(Some(3), false), AMPLE, "taught after 3"),
             ("gradient", needs(Some(3), false), AMPLE, "plain after 3"),
             ("gradient", needs(Some(3), true), AMPLE, "gradient after 3"),
+            ("gradient", needs(None, false), AMPLE, "plain"),
+            ("row", needs(None, false), AMPLE, "plain"),
+            ("curvature", needs(None, true), AMPLE, "gradient"),
             ("plain", curvature(), AMPLE, "curvature"),
             ("gradient", curvature(), AMPLE, "curvature"),
             ("plain", curvature(), quota(20.0), "gradient"),

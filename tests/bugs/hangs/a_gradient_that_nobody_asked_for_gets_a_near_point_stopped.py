@@ -14,12 +14,11 @@ Cause: `stop_if_dear` calls `refuse` directly (crates/node/src/duties.rs). Only 
 A right program starts such a run again by differences, or as asked.
 """
 
-import sys
 import tempfile
 
 import numpy as np
 from cluster import Cluster
-from verdict import UNSUITED, verdict
+from verdict import verdict
 
 rng = np.random.default_rng(1)
 
@@ -49,7 +48,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, threads=1, flag
     token = cluster.request("POST", "/v1/tokens", {"name": "ana"})["token"]
     cluster.request("POST", "/v1/quotas", {"name": "ana", "seconds": 1})
     # Machines differ in speed, so it seeks a size whose gradient is accepted and then stopped, unlike its value.
-    for rows in range(2_500, 12_000, 500):
+    for rows in range(2_500, 9_000, 200):
         dataset = ask("/v1/datasets", table(rows))["id"]
         centre = {"variance": 1.0, "range": 0.1, "smoothness": 0.6, "nugget": 1.0}
         near, fit = centre | {"range": 0.1 + 1e-8}, new_fit()
@@ -57,8 +56,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, threads=1, flag
         if all(stops) and all(evaluate(*it)["state"] == "saved" for it in [(new_fit(), near), (fit, centre)]):
             break
     else:
-        print("needs a machine on which such a gradient takes twice its forecast")
-        sys.exit(UNSUITED)
+        raise AssertionError("no such size was found")
     answer = evaluate(fit, near)
 
 verdict(

@@ -70,21 +70,26 @@ class Ticket:
     Attributes:
         cluster: The one to try first. Unless it answers, the default is used.
         opening: That of the placement's series, for worker processes.
-        program: The one that pickled it.
+        program: The one that pickled it, and that ends the opening's loan.
+        is_open: Whether the opening had been used.
     """
 
     cluster: Cluster | None
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
     opening: Opening | None = None
     program: str | None = None
+    is_open: bool = False
 
     def to_send(self, placement: Placement | None) -> "Ticket":
         """The ticket for a pickle of a model that has this `placement`, or has yet to get one."""
         if placement is None:
-            return replace(self, program=_program())
-        if (loan := _loans.get(placement.opening.loan or "")) and "series" not in vars(placement):
+            return self if self.opening else replace(self, opening=Opening(self.key, self.key))
+        is_open = "series" in vars(placement)
+        if (loan := _loans.get(placement.opening.loan or "")) and not is_open:
             loan.unused = placement.opening.key, placement.dataset
-        return replace(self, opening=placement.opening, program=_program())
+        # The token of a shared cluster goes only into the pickle of a model that was given it.
+        cluster = placement.cluster if self.cluster or placement.cluster.is_local else None
+        return replace(self, cluster=cluster, opening=placement.opening, program=_program(), is_open=is_open)
 
     def redeem(self, csv: Callable[[], Parts]) -> Placement:
         """A worker process gets a new copy of its model with every task, and uploads the data only for the first."""
@@ -92,8 +97,12 @@ class Ticket:
         is_worker, placement = multiprocessing.parent_process() is not None, _placements.get(self.key)
         if placement is None or placement.cluster.stopped:
             placement = self.place(self._find_cluster(is_worker), csv())
-        if is_worker:
-            placement.join(self.opening or Opening(self.key, self.key))
+        if is_worker and self.opening:
+            placement.join(self.opening)
+            is_there = self.is_open and self.cluster and self.cluster.identity == placement.cluster.identity
+            if self.opening.loan and self.program != _program() and not is_there:
+                # No living program is known to look after that loan.
+                _loans[self.opening.loan] = _Loan(placement.cluster, ref(placement))
         _latest = placement
         return placement
 

@@ -63,10 +63,10 @@ impl Attempt {
 
     /// A first attempt without any gradient that nobody asked for.
     pub fn without_unasked_gradient(mut self) -> Self {
+        self.progress.extras.seeks_curvature = None;
         if self.needed_gradient().is_some() {
             self.request.gradient.clear();
             (self.progress.extras.gradient, self.accuracy.may_borrow_gradient) = (Unasked::None, false);
-            self.progress.extras.seeks_curvature = None;
         }
         self
     }

@@ -46,6 +46,8 @@ pub struct Earlier {
     pub gradient: Known,
     /// The places of the parameters that it has the curvature by, or is expected to.
     pub curvature: Vec<usize>,
+    /// If it has not ended: the last evaluation whose gradient decides whether those expectations are right, perhaps itself.
+    pub hangs_on: Option<u64>,
 }
 
 /// What is known of an earlier point's gradient.
@@ -73,9 +75,26 @@ impl Earlier {
         let (tie, all) = (point.tie(before), Vec::from_iter(0..point.model.values().len()));
         let finds_all = !point.asks_for_gradient() && tie.as_ref().is_some_and(|it| it.source.is_none());
         let places = if finds_all { all.clone() } else { point.asked_gradient.clone() };
-        let finds_curvature = point.corners(before).is_some_and(|it| it.source.is_none());
+        let corners = point.corners(before);
+        let finds_curvature = corners.as_ref().is_some_and(|it| it.source.is_none());
         let curvature = if finds_curvature { all } else { Vec::new() };
-        Self { seq, point, base: tie.map(|it| it.base), gradient: Known::Expected(places), curvature }
+        let hangs_on = match finds_all || finds_curvature {
+            true => Some(seq),
+            false if point.asks_for_gradient() => None,
+            false => tie.as_ref().and_then(|it| it.source).max(corners.and_then(|it| it.source)),
+        };
+        Self {
+            seq,
+            point,
+            base: tie.map(|it| it.base),
+            gradient: Known::Expected(places),
+            curvature,
+            hangs_on,
+        }
+    }
+
+    pub fn has_gradient(&self) -> bool {
+        !self.places().is_empty()
     }
 
     fn saved_gradient(&self) -> Option<&Gradient> {
@@ -128,6 +147,11 @@ impl Point {
         self.is_like(earlier) && distance(&earlier.model, &self.model) <= REACH
     }
 
+    /// Whether some point could be within reach of both.
+    pub fn shares_a_neighbour_with(&self, earlier: &Self) -> bool {
+        self.is_like(earlier) && distance(&earlier.model, &self.model) <= 2.0 * REACH
+    }
+
     pub fn is_like(&self, other: &Self) -> bool {
         other.options == self.options && other.model.names().eq(self.model.names())
     }
@@ -166,7 +190,7 @@ impl Point {
         }
         // A simplex that has shrunk moves along all axes at once, and must not pay for a gradient. So does a difference in
         // other coordinates, but that is tiny, or short and among others.
-        let is_among_differences = reached.iter().any(|it| !it.places().is_empty());
+        let is_among_differences = reached.iter().any(|it| it.has_gradient());
         let is_a_difference =
             step.len() <= MOST_CHANGED || length <= if is_among_differences { SHORT_STEP } else { TINY_STEP };
         let finds_its_own =
@@ -203,7 +227,7 @@ pub fn changed(from: &Model, to: &Model) -> Vec<usize> {
 }
 
 /// Whether a gradient by the parameters at some `places` has all the `needed` ones.
-fn covers(places: &[usize], needed: &[usize]) -> bool {
+pub fn covers(places: &[usize], needed: &[usize]) -> bool {
     !places.is_empty() && needed.iter().all(|place| places.contains(place))
 }
 
@@ -258,14 +282,20 @@ pub mod tests {
     }
 
     fn ties(path: &[[f64; 4]]) -> Vec<Option<(u64, Option<u64>)>> {
-        ties_if(path, |it| it)
+        let foreseen = ties_if(path, |it| it);
+        assert_eq!(foreseen, ties_if(path, |it| saved_with(it, |value| 500.0 / value.max(1.0).powi(2))));
+        foreseen
     }
 
     /// With the information of a thousand rows that tell each parameter's logarithm.
     fn saved(it: Earlier) -> Earlier {
+        saved_with(it, |value| 500.0 / value.powi(2))
+    }
+
+    fn saved_with(it: Earlier, information_at: impl Fn(f64) -> f64) -> Earlier {
         let values = it.point.model.values();
         let row =
-            |r: usize| Vec::from_iter((0..4).map(|c| if r == c { 500.0 / values[r].powi(2) } else { 0.0 }));
+            |r: usize| Vec::from_iter((0..4).map(|c| if r == c { information_at(values[r]) } else { 0.0 }));
         let (parameters, information) = (it.places().to_vec(), (0..4).map(row).collect());
         let gradient = Gradient { parameters, information, ..Default::default() };
         Earlier { gradient: Known::Saved(Some(gradient).filter(|it| !it.parameters.is_empty())), ..it }

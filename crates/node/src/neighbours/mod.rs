@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use ledger::{EvaluationState, Submission};
 use likelihood::curvature::is_flat;
-use likelihood::{Attempt, Machine, Smoothing};
+use likelihood::{Attempt, Cluster, Machine, Smoothing};
 
 use self::choice::{Earlier, Known, Point, Tie};
 pub use self::recent::{RecentPoints, Requests, for_each};
@@ -36,6 +36,8 @@ pub struct Neighbours {
     tie: Option<Tie>,
     /// If it completes a second difference at the peak. That goes before its tie.
     corners: Option<Corners>,
+    /// An evaluation that has not ended, and whose gradient could still change those.
+    doubt: Option<u64>,
     /// Those of them that are saved, by `seq`.
     answers: BTreeMap<u64, Answered>,
     /// Whether no outcome of an earlier point could give it a tie.
@@ -56,15 +58,17 @@ pub struct Needs {
 impl Needs {
     /// Whether the answer of this `attempt` could be saved now.
     pub fn are_met_by(&self, attempt: &Attempt) -> bool {
-        self.awaits.is_none() && !self.lack_a_gradient_in(attempt)
+        self.awaits.is_none() && self.agree_with(attempt)
     }
 
-    /// Whether they call for a gradient that this `attempt` neither seeks nor has given up.
-    pub fn lack_a_gradient_in(&self, attempt: &Attempt) -> bool {
-        let lacks_curvature = self.curvature && !attempt.has_considered_curvature();
-        self.gradient.is_some()
-            && (attempt.needed_gradient().is_none() || lacks_curvature)
-            && !attempt.has_forgone_gradient()
+    /// Whether this `attempt` seeks just the gradient that they call for, or has given that up. One that they do not call for
+    /// would change the answer's last digits, which would then depend on what was known at its submission.
+    pub fn agree_with(&self, attempt: &Attempt) -> bool {
+        let is_alike = match (&self.gradient, attempt.needed_gradient()) {
+            (Some(needed), Some(sought)) => needed.iter().all(|place| sought.contains(place)),
+            (needed, sought) => needed.is_none() && sought.is_none(),
+        };
+        attempt.has_forgone_gradient() || is_alike && self.curvature == attempt.has_considered_curvature()
     }
 
     /// The `first` attempt at a request, with as much of the gradient and the curvature that they call for as its quota `allows`.
@@ -92,7 +96,7 @@ impl Neighbours {
     }
 
     pub fn needs(&self) -> Needs {
-        let awaits = self.seqs().max().filter(|seq| !self.answers.contains_key(seq));
+        let awaits = self.seqs().max().filter(|seq| !self.answers.contains_key(seq)).max(self.doubt);
         let gradient = match (&self.corners, &self.tie) {
             (Some(Corners { source: None, changed, .. }), _) => Some(changed),
             (None, Some(Tie { source: None, changed, .. })) if !self.point.asks_for_gradient() => {
@@ -138,7 +142,8 @@ pub async fn of(
 ) -> Result<Option<Neighbours>, ledger::Error> {
     let Some(point) = records::decode(request).ok().and_then(|it| Point::new(&it)) else { return Ok(None) };
     let recent = requests.before(seq).await?;
-    let mut found = Neighbours { point, tie: None, corners: None, answers: BTreeMap::new(), is_alone: true };
+    let mut found =
+        Neighbours { point, tie: None, corners: None, doubt: None, answers: BTreeMap::new(), is_alone: true };
     let point = &found.point;
     // The outcomes of earlier points are read only if their requests show that it may have neighbours.
     if !recent.iter().any(|(_, it)| point.reaches(it) || point.may_share_a_difference(it)) {
@@ -147,7 +152,7 @@ pub async fn of(
     let expected = in_view(&recent, &BTreeMap::new());
     let has_corners = point.corners(&expected).is_some();
     let matters = |it: &Point| {
-        point.reaches(it)
+        point.shares_a_neighbour_with(it)
             || has_corners && (point.may_share_a_difference(it) || point.is_near_for_curvature(it))
     };
     let first = recent.iter().find(|(_, it)| matters(it)).map(|(seq, _)| *seq);
@@ -169,6 +174,15 @@ pub async fn of(
         |it: &Corners| it.source.is_some() || slope.is_none_or(|slope| is_flat(slope, &it.changed));
     found.corners = has_corners.then(|| point.corners(&earlier)).flatten().filter(is_worth_it);
     (found.tie, found.is_alone) = (tie, false);
+    let awaited =
+        earlier.iter().filter(|it| it.seq >= first && (point.reaches(&it.point) || found.corners.is_some()));
+    let first_gradient =
+        earlier.iter().find(|it| point.reaches(&it.point) && it.has_gradient()).map(|it| it.seq);
+    found.doubt = awaited
+        .filter_map(|it| it.hangs_on)
+        .chain(first_gradient)
+        .max()
+        .filter(|seq| *seq >= first && !outcomes.contains_key(seq));
     let seqs = Vec::from_iter(found.seqs());
     let answered = |(seq, point)| Some((seq, Answered { point, saved: outcomes.remove(&seq)?? }));
     found.answers = recent.into_iter().filter(|(seq, _)| seqs.contains(seq)).filter_map(answered).collect();
@@ -185,7 +199,8 @@ fn in_view(recent: &[(u64, Point)], outcomes: &BTreeMap<u64, Option<Saved>>) -> 
             Some(Some(saved)) => {
                 let gradient = Known::Saved(saved.any_gradient().cloned());
                 let curvature = saved.curvature.as_ref().map(|it| it.parameters.clone()).unwrap_or_default();
-                earlier.push(Earlier { seq, point, base: saved.report.smoothed_from, gradient, curvature });
+                let base = saved.report.smoothed_from;
+                earlier.push(Earlier { seq, point, base, gradient, curvature, hangs_on: None });
             }
         }
     }
@@ -208,10 +223,15 @@ pub async fn foreseen(
     let needs = neighbours.needs();
     if needs.gradient.is_some() {
         let Requests { ledger, caller, .. } = requests;
-        let (refusal, most) = tokio::try_join!(ledger.refusal(fit.id, demand), ledger.most_seconds(caller))?;
+        let (refusal, most, memories) = tokio::try_join!(
+            ledger.refusal(fit.id, demand),
+            ledger.most_seconds(caller),
+            ledger.memories(fit.id)
+        )?;
+        let cluster = pricing::Capacity::at_first(fit.n, machine, &memories, most);
         // An attempt with such a gradient is never refused, so what admission would refuse must not become one.
         if refusal.is_none() || demand.is_raised {
-            attempt = needs.added_to(attempt, |it| pricing::is_affordable(it, fit.n, machine, most));
+            attempt = needs.added_to(attempt, |it| cluster.allows(it));
             demand = pricing::demand_of(&attempt, fit.n, machine);
         }
     }

@@ -5,7 +5,7 @@ use likelihood::Gradient;
 use likelihood::curvature::offsets;
 use optimizer::PROMISED;
 
-use super::choice::{NEAR, Point, SHORT_STEP, distance, distance_by};
+use super::choice::{NEAR, Point, SHORT_STEP, changed, covers, distance, distance_by};
 use crate::records::Saved;
 
 /// The most that a bound may come to. The rest of the promise covers the ratio of the answer to the exact value.
@@ -41,12 +41,15 @@ impl Answered {
     /// The answer to save if it completes a second difference with the answers `beside` it and the `opposite` one, which is
     /// evaluation `seq`. It then has that of the curvature of `source`, unless the move would be too long.
     pub fn completing(self, seq: u64, ([a, b], opposite): ([&Self; 2], &Self), source: &Self) -> Saved {
-        let moved = source.saved.curvature.as_ref().and_then(|curvature| {
-            let height = |it: &Self| height(curvature, &offsets(&source.point.model, &it.point.model));
-            let second = (height(&self) - height(a)) - (height(b) - height(opposite));
-            let loglik = a.saved.loglik + ((b.saved.loglik - opposite.saved.loglik) + second);
-            self.moved_to(loglik, a.error() + b.error() + opposite.error(), true)
-        });
+        let sides = changed(&opposite.point.model, &self.point.model);
+        let moved = source.saved.curvature.as_ref().filter(|it| covers(&it.parameters, &sides)).and_then(
+            |curvature| {
+                let height = |it: &Self| height(curvature, &offsets(&source.point.model, &it.point.model));
+                let second = (height(&self) - height(a)) - (height(b) - height(opposite));
+                let loglik = a.saved.loglik + ((b.saved.loglik - opposite.saved.loglik) + second);
+                self.moved_to(loglik, a.error() + b.error() + opposite.error(), true)
+            },
+        );
         with_move(self.alone(), seq, moved)
     }
 
@@ -62,7 +65,7 @@ impl Answered {
     /// The new log-likelihood and its relative bound.
     fn moved(&self, base: &Self, source: &Self) -> Option<(f64, f64)> {
         let (from, to) = (&base.point.model, &self.point.model);
-        let gradient = source.saved.any_gradient()?;
+        let gradient = source.saved.any_gradient().filter(|it| covers(&it.parameters, &changed(from, to)))?;
         let loglik = base.saved.loglik + change(gradient, &source.point.model, [from, to]);
         self.moved_to(loglik, base.error(), is_short(gradient, from, to))
     }
@@ -187,6 +190,24 @@ mod tests {
         assert!((near.of_loglik()[0] - (300.0 - 4e-5)).abs() < 1e-10);
         assert!((near.error_bound.unwrap() - (1e-3 + 0.05 / 4e3_f64.sqrt())).abs() < 1e-5);
         assert_eq!((far.of_loglik()[0], far.error_bound), (301.0, Some(1e-3)));
+    }
+
+    #[test]
+    fn a_gradient_by_other_parameters_moves_nothing() {
+        let (base, mut near) = (answered(1.0, 0.0, 300.0), answered(1.0, 1e-6, 0.0));
+        near.point = point([1.0, 1.0 + 1e-8, 0.5, 0.1], false);
+        assert_eq!(near.smoothed(0, &base, &base).report.smoothed_from, None);
+    }
+
+    #[test]
+    fn a_step_that_is_long_by_the_information_leaves_room_in_the_bound() {
+        let is_moved = |information| {
+            let mut base = answered(1.0, 4e-5, 300.0);
+            base.saved.gradient.as_mut().unwrap().information[0][0] = information;
+            let saved = answered(1.0 + 1e-6, 0.0, 0.0).smoothed(0, &base, &base);
+            saved.report.smoothed_from.is_some()
+        };
+        assert!(is_moved(4e3) && !is_moved(1e7));
     }
 
     /// The answer is already at the edge of its interval, so the bound fails unless the move is added to it.
