@@ -418,7 +418,12 @@ async fn go_on(node: &Node, run: &Run, admitted: &Attempt, mut ending: Ending) {
     }
     let memories = |run: Run| async move { Ok(ledger.memories(run.fit).await?) };
     let Some(memories) = persevere(node, run.run, memories).await else { return };
-    let cluster = pricing::Capacity::after(run, machine, &memories);
+    let mut cluster = pricing::Capacity::after(run, machine, &memories);
+    if matches!(ending, Ending::Unready(_)) {
+        let overview = |_| async move { Ok(ledger.overview().await?) };
+        let Some(overview) = Box::pin(persevere(node, run.run, overview)).await else { return };
+        cluster = cluster.with(&overview);
+    }
     let first = pricing::plain_attempt(&run.request, requests::census(&run.dataset));
     let verdict = match sequel(ending, (admitted, first), (&cluster, rows)) {
         Sequel::Attempt { next, awaits } => {

@@ -214,6 +214,8 @@ pub struct Capacity<'a> {
     survivors: usize,
     lost_a_node: bool,
     most_seconds: Option<u64>,
+    /// Whether its members run different builds. A gang may then have only half of them.
+    is_upgrading: bool,
 }
 
 impl<'a> Capacity<'a> {
@@ -224,7 +226,20 @@ impl<'a> Capacity<'a> {
         memories: &'a [Vec<u64>; 2],
         most_seconds: Option<u64>,
     ) -> Self {
-        Self { rows, machine, memories, survivors: 0, lost_a_node: false, most_seconds }
+        Self { rows, machine, memories, survivors: 0, lost_a_node: false, most_seconds, is_upgrading: false }
+    }
+
+    /// The same, for an attempt that may get a gradient which nobody asked for.
+    pub fn with(self, overview: &ledger::Overview) -> Self {
+        Self { is_upgrading: overview.build.is_none(), ..self }
+    }
+
+    /// Whether a gradient that nobody asked for has room, even if a member is lost or the next is upgraded.
+    fn can_spare(&self, demand: &Demand) -> bool {
+        let mut smallest = self.memories[1].clone();
+        smallest.sort_unstable();
+        let half = &smallest[..smallest.len().div_ceil(2)];
+        ledger::accepts(&smallest, demand) && (!self.is_upgrading || ledger::could_hold(half, demand))
     }
 
     pub fn after(run: &ledger::Run, machine: Machine, memories: &'a [Vec<u64>; 2]) -> Self {
@@ -236,6 +251,7 @@ impl<'a> Capacity<'a> {
             survivors,
             lost_a_node,
             most_seconds: run.most_seconds,
+            is_upgrading: false,
         }
     }
 }
@@ -260,7 +276,7 @@ impl likelihood::Cluster for Capacity<'_> {
         let each = demand_of(attempt, self.rows, self.machine);
         let in_all = Demand { work: each.work.saturating_mul(attempt.attempts_in_its_row() as u64), ..each };
         let is_unasked = attempt.needed_gradient().is_some() && !attempt.request().gradient.is_empty();
-        !is_too_dear(&in_all, self.most_seconds) && (!is_unasked || ledger::accepts(&self.memories[1], &each))
+        !is_too_dear(&in_all, self.most_seconds) && (!is_unasked || self.can_spare(&each))
     }
 
     fn lost_a_node(&self) -> bool {
@@ -302,7 +318,7 @@ mod tests {
             let fits = |it: &Attempt, memories| ledger::could_hold(memories, &demand_of(it, rows, machine));
             let after_shortage = |before: Attempt, (survivors, lost_a_node)| {
                 let capacity =
-                    Capacity { rows, machine, memories, survivors, lost_a_node, most_seconds: None };
+                    Capacity { survivors, lost_a_node, ..Capacity::at_first(rows, machine, memories, None) };
                 match before.clone().outgrown().settle(&before, &capacity) {
                     Verdict::Again(next) => next,
                     other => panic!("{other:?}"),

@@ -317,7 +317,7 @@ pub mod tests {
         let step = |place: usize, sign: f64| stepped(START, place, sign * 6e-6 * START[place].max(1.0));
         let stencil = [START, step(0, 1.0), step(0, -1.0), step(2, 1.0), step(3, 1.0), step(3, -1.0)];
         for path in stencil.into_iter().permutations(stencil.len()) {
-            for ties in [ties(&path), ties_if(&path, saved)] {
+            for ties in [ties_if(&path, |it| it), ties_if(&path, saved)] {
                 assert!(ties[1..].iter().all(Option::is_some), "{path:?}");
             }
         }

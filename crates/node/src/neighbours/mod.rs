@@ -223,12 +223,13 @@ pub async fn foreseen(
     let needs = neighbours.needs();
     if needs.gradient.is_some() {
         let Requests { ledger, caller, .. } = requests;
-        let (refusal, most, memories) = tokio::try_join!(
+        let (refusal, most, memories, overview) = tokio::try_join!(
             ledger.refusal(fit.id, demand),
             ledger.most_seconds(caller),
-            ledger.memories(fit.id)
+            ledger.memories(fit.id),
+            Box::pin(ledger.overview()),
         )?;
-        let cluster = pricing::Capacity::at_first(fit.n, machine, &memories, most);
+        let cluster = pricing::Capacity::at_first(fit.n, machine, &memories, most).with(&overview);
         // An attempt with such a gradient is never refused, so what admission would refuse must not become one.
         if refusal.is_none() || demand.is_raised {
             attempt = needs.added_to(attempt, |it| cluster.allows(it));
