@@ -35,6 +35,8 @@ pub(crate) mod secrets;
 mod seeds;
 mod sequel;
 pub(crate) mod shares;
+#[cfg(simulated)]
+pub mod simulated;
 mod speed;
 mod startup;
 mod tile_maps;

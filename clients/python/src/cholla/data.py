@@ -50,12 +50,14 @@ class Data:
     # If its terms are those of a fit on other rows: the middle of that fit's longitudes, and its names for the scale's terms.
     _meridian: float | None = None
     _names_of_scale: Sequence[str] = ()
+    # If the covariates came as a frame beside arrays, and so were renamed: that frame's names for them.
+    given_names: Sequence[str] = ()
 
     def __init__(
         self, frame: pd.DataFrame, sites: pd.DataFrame, axes: Axes, terms: Columns | Formula, marks: Marks, spread: Spread | None = None
     ) -> None:
         self.marks = marks
-        self.frame, self.sites, self.axes, self.terms = _without_unused_categories(frame), numeric(sites), axes, terms
+        self.frame, self.sites, self.axes, self.terms = frame, numeric(sites), axes, terms
         if spread and (shared := set(spread.terms.predictors) & set(terms.response)):
             raise InvalidInput(f"{shared.pop()!r} is what the model explains, so it cannot be in `scale`; use `local(KM)`")
         self._learn(spread, Learnt(), Learnt())
@@ -86,18 +88,23 @@ class Data:
     def record_of_terms(self, slopes: Sequence[str]) -> dict[str, Any]:
         """The fields of a fit's record that say what the scale and the `slopes` are on these rows."""
         frame, longitude = self._turned(self.frame), self._longitude
+        # A projected coordinate has other numbers in another system.
+        system = self.axes.projection.get("system")
+        systems = {name: system for name in self.sites.columns[:2] if system and name in frame and self._is_coordinate(name)}
 
         def of_slope(name: str) -> Bases:
             variables: list[Variable] = self.terms.variables(frame, name)
-            return bases.described([replace(it, levels=()) if it.has_indicators else it for it in variables], frame, longitude)
+            return bases.described([replace(it, levels=()) if it.has_indicators else it for it in variables], frame, longitude, systems)
 
         record: dict[str, Any] = {"slope_bases": of_slopes if any(of_slopes := list(map(of_slope, slopes))) else None}
+        if self.terms.divisors:
+            record["mark_bases"] = {"response": {"settings": {"the spread": ", ".join(f"{it:.10g}" for it in self.terms.divisors)}}}
         if longitude in self.predictors:
             record["longitudes"] = [float(frame[longitude].min()), float(frame[longitude].max())]
         if spread := self.spread:
             record |= {"scale": spread.names, "scale_centre": spread.centre, "scale_basis": spread.basis}
             record["scale_deviations"] = spread.terms.design(frame).std(ddof=0).tolist()
-            record["scale_bases"] = bases.described(spread.terms.variables(frame), frame, longitude)
+            record["scale_bases"] = bases.described(spread.terms.variables(frame), frame, longitude, systems)
         return {field: it for field, it in record.items() if it}
 
     @property
@@ -175,6 +182,9 @@ class Data:
             raise InvalidInput("give at least one site to predict at")
         # New sites may lack the labels of the effects, or have ones that the data lacks.
         needed = replace(self.marks, effects=None)
+        if isinstance(self.marks.effects, str) and self.marks.effects not in source.frame.columns:
+            for name in source.reader.spellings(source.frame.columns, [self.marks.effects]):
+                raise InvalidInput(f"the new sites have the column {name!r}, and the effects are those of {self.marks.effects!r}; rename or drop it")
         marks = self.marks if self.marks.effects in source.frame.columns else needed
         known, uses = map(self._uses_of_new_sites, (needed, marks))
         # A trend in the coordinates is a trend in the model's own coordinates.
@@ -217,13 +227,6 @@ class Data:
         numbers = pd.concat([it.reset_index(drop=True) for it in (sites, marks, self.terms.design(frame))], axis=1)
         numbers = numbers.set_axis([*self.axes.sent, *marks.columns, *self.sent_covariates], axis=1)
         return self.spread.added_to(numbers, frame) if self.spread else numbers
-
-
-def _without_unused_categories(frame: pd.DataFrame) -> pd.DataFrame:
-    frame = frame.copy(deep=False)
-    for name in frame.select_dtypes("category"):
-        frame[name] = frame[name].cat.remove_unused_categories()
-    return frame
 
 
 def _by_column(uses: Sequence[tuple[str, Use]]) -> dict[str, set[Use]]:
@@ -273,6 +276,9 @@ def prepare(
         found = Axes.find(source, **axes, others=frame)
         own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
+    for name in frame.columns if formulas else ():
+        texts = [text for formula in formulas for text in formula.texts_beside(name)]
+        frame = frame.assign(**{name: cells.spelt_as(list(dict.fromkeys(texts)), frame[name], source.reader)}) if texts else frame
     # A raster's empty cells are no mistake.
     fate, total = "are dropped" if drop_missing or source.raster else None, len(frame)
     if pair:
