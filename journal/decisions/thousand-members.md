@@ -31,7 +31,10 @@ four times the heartbeats, ten times the reads with 2 MB of answers a second, an
 | With the search's own call held for a random time | fell again with no fault. Probes of a few late members made every voter dial, and brought the leader 400 segments a second |
 | With probes only for members that have work, and holds spread over a whole interval | steady on four seeds of four. After a pause three kept their first successor, and one its second |
 
-Without the limit, the busiest voter got 245 segments a second in health, 241 with the leader paused, and 148 with most voters paused. Among 1,000 members it got 578 and 588.
+Without the limit, the busiest voter got 245 segments a second in health, 241 with the leader paused, and 148 with most voters paused. Among 1,000 members the first two were 578 and 588.
+The program before had 308, 316 and 385 on one seed, and so fails the test by the last of those. It outlived the simulated overload on that seed, which counts neither a handshake's work nor an answer's length. Two spells differ by a few per cent, so a pause may bring 5% more.
+
+The script that found the collapse holds 200 real nodes to a share of a core, and pauses their leader. At four shares, from 10.1% down to 5.9%, no successor fell. It goes by the clock, and is not in the suite.
 
 400 real nodes on three cores of one machine, one run each, beside other work:
 
@@ -42,6 +45,9 @@ Without the limit, the busiest voter got 245 segments a second in health, 241 wi
 | The same after it is paused | 6.0 s | 3.2 s |
 | The busiest other node in those 20 s | 4.8% | 2.0% |
 | The leader's peak of memory | 174 MiB | 128 MiB |
+
+1,000 real nodes on eleven cores, in one run, were all ready 17 s after their start, under their first leader. That took 11% of a core while idle, and 225 MiB.
+A request was answered 3.9 s after it was killed, and 2.8 s after its successor was paused. Each time there was one election, and no living member was evicted.
 
 ## What went wrong on the way
 

@@ -1,0 +1,51 @@
+# Independent testing of 5f7bdd7f, and of the fixes since
+
+> No fault lost an acknowledged result, and no log-likelihood missed its bound. The first versions of the fixes brought many regressions, which were mended.
+
+All of it was done by models that had not written the code, on one crowded machine.
+
+## Of 5f7bdd7f
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | 3, all in plain use: a panic under `slopes`, a refusal of 510 stations, and leave-one-out beside a noise of 1e100 | below |
+| The clients | 18, of which 17 were silently wrong: labels, clocks and regions of new sites | 490 drawn models against dense algebra |
+| The operator's tools | 4: votes on full disks in zones (two), stray pages, and a backup on a full disk | 17 runs with about 410 faults and actions, and 68 restored backups |
+
+**The record of requests.** Five loads on 18 nodes had 4,859 exchanges and 161 faults. 572 log-likelihoods, 19 gradients and 43 maps were within their bounds. The exact values were of far-apart towns, so the far field had little to do.
+Of 223 repeated jobs, 219 had the same bits. The other four trace to one fit that lost its predictors with two nodes.
+
+| Verdict | Promises |
+|---|---|
+| Broken by the three finds | P4, P23, P39, P77, P90, P140, P142, N8, N9, N18, N132 |
+| Broken, probably as known | P18, P147 |
+| Held | B1 to B3, B6, B7, P1 to P3, P5, P6, P12 to P14, P17, P24, P30 to P32, P37, P45, P46, P56 to P58, P68, P121, P130, P141, P143, P144, N4, N84 |
+| Not tried | upgrades, recovery, backups, zones, loss of power, flipped bits, quotas, security, speed, and the three clients |
+
+## Of the fixes
+
+| Change | Finds |
+|---|---|
+| [Lemma 18](review-of-lemma-18.md) | none in 3,943 answers; seven points on the text |
+| [Lemmas 71 and 72](review-of-lemmas-71-and-72.md), and `local` | a gap in a proof; `local` in time still went by the rows' order |
+| One kind of term | a regression with the codes of categories; a scale in another projection; a refusal |
+| Labels of new sites | a regression under ignored spellings, two gaps and a refusal |
+| The search for the leader | two regressions that evicted living members |
+| Smoothing | seven, of which six were regressions and one a slope of zero |
+| Whole sites, screenings, `anova`, the search on a scale | two gaps in `anova`; two regressions of the search |
+| Failed syncs and objections | none |
+| Notes and sweeps | two ways to erase a last copy under older folders, two regressions, and a hidden folder |
+
+Each changed test was read by one of them. Two were less strict, and two cases covered less than their originals. All four were then tightened, which nobody has checked again.
+
+## Leads that nobody followed
+
+- Adding two zones at once to a cluster of one zone should hold back every answer until a newcomer has the ledger.
+- Amid an upgrade, `commonest_build` counts sick nodes. Old nodes that are briefly cut off are kept out, and may hold last copies.
+- A backup's copy of the ledger starts again whenever a snapshot drops a page that it needs.
+- `cholla leave` cannot reach a node whose port is closed.
+- A new fit may look for its predictors on an older fit's nodes, since their checksum leaves out the holders.
+- While its file system was read-only, a node said that its folder is empty.
+- R's `lend_again` may leak a loan once its key has expired.
+- One validation of 400 sites with effects, a slope and a nugget of 1e-7 measured every entry for 55 minutes, on an early build of the fixes.
+- An unsplit polygon across the date line gives the sites outside it. `--set h=0 --keep h` prints the file's `h`.
