@@ -15,7 +15,7 @@
 
 - The first file that is saved in a folder begins it, also in a restore. So files without a note are always set aside. `cholla init --from` renames the history in it, and keeps its mark.
 - Before a dataset is acknowledged, the node that took the request asks its holders to sweep (`node/src/datasets/noting.rs`). It waits for two notes of each file, or for one if the second takes over 2 s.
-  With none it refuses. That covers uploads, parts, a `finish`, listed sites and maps. A fit that keeps a lent dataset asks too, but stands whatever the answer.
+  It refuses if no holder answers. If all say that their disks take no write, it acknowledges, and they keep trying. That covers uploads, parts, a `finish`, listed sites and maps. A fit that keeps a lent dataset asks too, but stands whatever the answer.
 - Earlier releases' notes are read in both their places.
 
 | Option | Why not |
@@ -33,8 +33,15 @@ If a folder goes back together with its note, its bytes are those of a sound fol
 So the note records its own inode and time of birth, as the ledger's file does, and its folder's. A node sets its files aside if its note is a copy, and the leader was started on a copy too.
 Without the second condition, every node that is moved by copying would keep deleted tables for 14 days. A cluster that is copied as a whole still does, since nothing tells that from a rollback.
 
+The independent testing of this fix found four faults in its first version, which are mended:
+
+- A leader without files has no note, and vouched for folders that had been copied over. Such a note now needs no leader's word.
+- The leader counted as a copy for as long as it ran, so the last of three voters that were moved in turn set its files aside. A leader that is no copy now clears that doubt in the others.
+- The notes of format 23 counted as originals. They now count as copies, so the leader's file decides.
+- Holders with full disks could write no note, so a table that they had was refused for good. On a full disk the note is now written in place.
+
 **Still open** (`lost-data/a_disk_that_is_rolled_back_erases_a_table_that_was_acknowledged_since`): a rollback of the block devices under all voters and holders. It keeps every inode and date, so each node sees exactly what it would see after a long stop.
 The only rule that would cover it is to set files aside after every stop of the whole cluster, and then no deletion within 14 days of one would erase anything.
-Also, a holder misses the signs if it first starts after the leader has been restarted once more.
+Also, a holder misses the signs if it first starts after the leader has been restarted once more, or if a folder of format 23 was copied over in place.
 
 **Tests.** The cases above, `lost-data/whole_older_folders_erase_a_table_that_was_acknowledged_since`, `test_set_aside.py`, and the simulator's `older_ledgers`.

@@ -35,13 +35,7 @@ pub struct Aside {
 
 impl Aside {
     pub fn of(datasets: &Disk) -> Self {
-        let this =
-            Self { datasets: datasets.clone(), aside: Disk::open(datasets.aside_folder()).leaving_room() };
-        // The datasets' disk may have come to a new data folder.
-        if datasets.folder().join(INNER).exists() {
-            drop(this.move_within());
-        }
-        this
+        Self { datasets: datasets.clone(), aside: Disk::open(datasets.aside_folder()).leaving_room() }
     }
 
     /// Fails if the folder has files where it is now.
@@ -61,6 +55,10 @@ impl Aside {
     }
 
     pub fn files(&self) -> Vec<Digest> {
+        // The link may have been removed, or the datasets' disk may have come to a new data folder.
+        if !self.aside.folder().is_symlink() && self.datasets.folder().join(INNER).exists() {
+            drop(self.move_within());
+        }
         self.aside.list().unwrap_or_default()
     }
 
@@ -123,7 +121,10 @@ impl Aside {
         kept.sort_by_key(|file| file.seconds_left);
         let (count, bytes) = (kept.len() as u64, kept.iter().map(|file| file.bytes).sum());
         kept.truncate(MOST_LISTED);
-        let folder = self.aside.folder().display().to_string();
+        // To remove a link would erase nothing.
+        let folder = self.aside.folder();
+        let folder = fs::read_link(folder).map_or(folder.into(), |target| folder.with_file_name(target));
+        let folder = folder.display().to_string();
         (count > 0).then_some(api::SetAside { folder, count, bytes, files: kept })
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use ledger::{Digest, Fates, Ledger, Lineage};
+use ledger::{Digest, Fates, Lineage};
 
 use super::Disk;
 use super::history::{Note, Provenance};
@@ -12,8 +12,10 @@ use super::history::{Note, Provenance};
 pub(super) struct Findings {
     /// What the folder's note says, or would say if the disk had taken it.
     pub note: Option<Note>,
-    /// Whether that is a copy.
-    pub is_copied: bool,
+    /// How the note that the node found at its start had come there. Nothing once that has been judged.
+    pub provenance: Option<Provenance>,
+    /// Someone has asked for the note, and the disk has yet to take it.
+    pub owes_note: bool,
     /// The node found no note at its start, though it may have had files.
     pub lacks_note: bool,
     pub has_swept: bool,
@@ -28,17 +30,14 @@ pub(super) struct Findings {
 
 impl Findings {
     /// For a node that has saved nothing yet. Blocks.
-    pub fn at_start(ledger: &Ledger, disk: &Disk) -> Self {
+    pub fn at_start(disk: &Disk) -> Self {
         if disk.remove_note_if_empty() {
             return Self::default();
         }
         let Some((note, provenance)) = disk.note_file().read() else {
             return Self { lacks_note: true, ..Self::default() };
         };
-        if provenance == Provenance::PutBack {
-            ledger.note_copied_folder();
-        }
-        Self { note: Some(note), is_copied: provenance != Provenance::Original, ..Self::default() }
+        Self { note: Some(note), provenance: Some(provenance), ..Self::default() }
     }
 
     /// A folder that has gone back with its note looks like one that has only moved. If the leader's is no copy, it vouches
@@ -46,7 +45,11 @@ impl Findings {
     pub fn went_back(&self, history: Lineage, fates: &Fates) -> bool {
         self.note.as_ref().map_or(self.lacks_note, |note| note.name != history.name())
             || fates.standing.is_some_and(|it| it.went_back)
-            || self.is_copied && fates.is_from_a_copy
+            || match self.provenance {
+                None | Some(Provenance::Original) => false,
+                Some(Provenance::CopiedWithItsFolder | Provenance::Unknown) => fates.is_from_a_copy,
+                Some(Provenance::PutBack) => true,
+            }
     }
 
     /// Takes in the `fates` of those of the files here that were `asked` about, and returns those that are to go.

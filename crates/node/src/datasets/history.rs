@@ -33,8 +33,10 @@ impl Note {
 /// How a note has come to be where it is.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Provenance {
-    /// It was written there, as far as it can tell.
+    /// It was written there.
     Original,
+    /// Up to format 23 it could not tell.
+    Unknown,
     /// Its whole folder is a copy, which may be old or may only have moved.
     CopiedWithItsFolder,
     /// It has been put back into the folder in which it was written.
@@ -79,6 +81,7 @@ impl NoteFile {
                 .is_some_and(|(noted, found)| *noted != found.to_string())
         };
         let provenance = match (is_copied(3, &self.path()), is_copied(4, &self.folder)) {
+            _ if lines.len() <= 3 => Provenance::Unknown,
             (false, _) => Provenance::Original,
             (true, true) => Provenance::CopiedWithItsFolder,
             (true, false) => Provenance::PutBack,
@@ -91,18 +94,26 @@ impl NoteFile {
     pub fn write(&self, note: &Note) -> io::Result<()> {
         fs::create_dir_all(&self.folder)?;
         let draft = self.path().with_extension("draft");
-        let write = || {
-            // Each note is a new file, so that an older one which is written over it shows as a copy.
-            drop(fs::remove_file(&draft));
-            let (mut file, own, folder) =
-                (File::create_new(&draft)?, Origin::of(&draft)?, Origin::of(&self.folder)?);
+        let fill = |mut file: File, path: &Path| {
+            let (own, folder) = (Origin::of(path)?, Origin::of(&self.folder)?);
             let [deletions, mark] =
                 [note.deletions, note.mark].map(|it| it.map(|it| it.to_string()).unwrap_or_default());
-            file.write_all(format!("{}\n{deletions}\n{mark}\n{own}\n{folder}\n", note.name).as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&draft, self.path())
+            let text = format!("{}\n{deletions}\n{mark}\n{own}\n{folder}\n", note.name);
+            file.write_all(text.as_bytes())?;
+            file.set_len(text.len() as u64)?;
+            file.sync_all()
         };
-        write().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        // Each note is a new file, so that an older one which is written over it shows as a copy.
+        drop(fs::remove_file(&draft));
+        let drafted = File::create_new(&draft).and_then(|file| fill(file, &draft));
+        if let Err(error) = drafted.and_then(|()| fs::rename(&draft, self.path())) {
+            drop(fs::remove_file(&draft));
+            if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+                return Err(error);
+            }
+            // That takes no room, and the disk writes so few bytes at once.
+            fill(File::options().write(true).open(self.path())?, &self.path())?;
+        }
         File::open(&self.folder)?.sync_all()?;
         drop(fs::remove_file(self.former_path()));
         Ok(())
@@ -118,7 +129,7 @@ impl NoteFile {
 pub fn continue_history(folder: &Path, former: Lineage, new: Lineage) -> io::Result<()> {
     let file = NoteFile::in_folder(folder);
     match file.read() {
-        Some((note, Provenance::Original)) if note.name == former.name() => {
+        Some((note, Provenance::Original | Provenance::Unknown)) if note.name == former.name() => {
             file.write(&Note { name: new.name(), ..note })
         }
         _ => Ok(()),
@@ -137,7 +148,7 @@ mod tests {
     fn the_notes_of_earlier_releases_are_read_in_both_their_places() {
         let data = tempfile::tempdir().unwrap();
         let file = NoteFile::in_folder(&data.path().join("datasets"));
-        let is_read_as = |note| file.read() == Some((note, Provenance::Original));
+        let is_read_as = |note| file.read().is_some_and(|(read, _)| read == note);
         fs::create_dir(&file.folder).and_then(|()| fs::write(file.path(), "alone\n\n7")).unwrap();
         assert!(is_read_as(note("alone", 7)));
         fs::write(file.former_path(), "grown\n\n8").unwrap();

@@ -80,7 +80,7 @@ impl Datasets {
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let own = ledger.clone();
         let disk = Disk::open(folder).leaving_room().noting(move || own.lineage());
-        let (first_findings, askers) = (Findings::at_start(&ledger, &disk).into(), Askers::serve(&endpoint));
+        let (first_findings, askers) = (Findings::at_start(&disk).into(), Askers::serve(&endpoint));
         let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());

@@ -32,11 +32,9 @@ impl Datasets {
         let mut answers = JoinSet::new();
         for &holder in files.iter().flatten().unique() {
             let endpoint = self.endpoint.clone();
-            answers.spawn(async move {
-                (calls::ask(&endpoint, holder, &TakeNote, PATIENCE).await == Some(true)).then_some(holder)
-            });
+            answers.spawn(async move { (holder, calls::ask(&endpoint, holder, &TakeNote, PATIENCE).await) });
         }
-        let (mut noted, began) = (HashSet::new(), Instant::now());
+        let (mut noted, mut answered, began) = (HashSet::new(), HashSet::new(), Instant::now());
         let each_has = |notes: usize, noted: &HashSet<_>| {
             let count = |holders: &[_]| holders.iter().filter(|&it| noted.contains(it)).count();
             files.iter().all(|holders| count(holders) >= notes.min(holders.len()))
@@ -44,14 +42,17 @@ impl Datasets {
         while !each_has(WANTED, &noted) {
             let patience = if each_has(1, &noted) { SHORT_PATIENCE } else { PATIENCE };
             let Ok(Some(answer)) = timeout_at(began + patience, answers.join_next()).await else { break };
-            noted.extend(answer.ok().flatten());
+            if let Ok((holder, Some(is_noted))) = answer {
+                answered.insert(holder);
+                noted.extend(is_noted.then_some(holder));
+            }
         }
         answers.detach_all();
-        // A holder of an earlier release cannot be asked.
-        if each_has(1, &noted) || !self.ledger.fates(&[], None).await?.has_format_24 {
+        // A holder whose disk takes no write keeps trying, and one of an earlier release cannot be asked.
+        if each_has(1, &answered) || !self.ledger.fates(&[], None).await?.has_format_24 {
             return Ok(());
         }
-        let message = "no node that holds the dataset could write to its disk just now; try again";
+        let message = "the dataset is recorded, but no node that holds it has answered since; try again";
         Err(api::Error::new(api::Code::Unavailable, message))
     }
 }

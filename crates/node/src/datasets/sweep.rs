@@ -111,7 +111,7 @@ impl Datasets {
             if is_covered {
                 scope = Scope::Only(Vec::new());
             }
-            let is_done = is_covered && findings.unsettled.is_empty();
+            let is_done = is_covered && findings.unsettled.is_empty() && !findings.owes_note;
             if findings.has_files_aside {
                 all_are_due = all_are_due.min(Instant::now() + self.ledger.between_chores(WATCHFUL));
             }
@@ -148,12 +148,15 @@ impl Datasets {
         findings.erasable.extend(&saved);
         findings.unsettled.extend(saved);
         let (is_listed, held) = (listed.is_some(), listed.unwrap_or_default());
+        let is_note_awaited = is_note_awaited || findings.owes_note;
+        // A copy that the leader vouches for casts no doubt on others when it comes to lead.
+        let must_ask = is_note_awaited || !findings.has_swept && is_listed && self.ledger.is_from_a_copy();
         let in_memory = [self.cache.hashes(), self.forms.hashes()].concat();
         let (history, fates, asked, went_back) = loop {
             let is_concerned =
                 |hash: &Digest| findings.unsettled.contains(hash) || scope.has(|it| it.matches_file(hash));
             let asked = Vec::from_iter(held.iter().copied().filter(is_concerned));
-            if asked.is_empty() && !in_memory.iter().chain(&set_aside).any(is_concerned) && !is_note_awaited {
+            if asked.is_empty() && !in_memory.iter().chain(&set_aside).any(is_concerned) && !must_ask {
                 if is_listed {
                     self.skip_sweep(findings, &held, &set_aside).await;
                 }
@@ -203,9 +206,10 @@ impl Datasets {
         going.iter().filter(|&hash| !left.contains(hash)).for_each(|hash| _ = findings.erasable.remove(hash));
         if is_listed {
             (findings.note, findings.has_swept) = (Some(note), true);
-            (findings.is_copied, findings.lacks_note) = (false, false);
+            (findings.provenance, findings.lacks_note) = (None, false);
         }
         findings.unsettled = left;
+        findings.owes_note = is_note_awaited && !is_noted;
         (findings.doubtful, findings.has_files_aside) = (doubtful, listing.is_some());
         // A node of format 21 could not read a report of usage that had the list.
         let can_be_read = self.ledger.is_alone() || fates.standing.is_some_and(|it| it.is_upgraded);
