@@ -49,3 +49,14 @@ Each changed test was read by one of them. Two were less strict, and two cases c
 - R's `lend_again` may leak a loan once its key has expired.
 - One validation of 400 sites with effects, a slope and a nugget of 1e-7 measured every entry for 55 minutes, on an early build of the fixes.
 - An unsplit polygon across the date line gives the sites outside it. `--set h=0 --keep h` prints the file's `h`.
+
+## What the fixes cost the main job
+
+    bench/analysts.py --nodes 28 --seed 9100110 --sites 800000 --warmup 30 --seconds 90 --drain 1
+
+One run each on 32 cores, which is too few to tell a difference of this size. A build ran beside the first. No answer had a second opinion.
+
+| | Evaluations an hour | Core-seconds in tasks, an evaluation |
+|---|---|---|
+| With the fixes | 1,839 | 54 |
+| 5f7bdd7f | 1,919 | 48 |
