@@ -32,7 +32,9 @@ four times the heartbeats, ten times the reads with 2 MB of answers a second, an
 | With probes only for members that have work, and holds spread over a whole interval | steady on four seeds of four. After a pause three kept their first successor, and one its second |
 
 Without the limit, the busiest voter got 245 segments a second in health, 241 with the leader paused, and 148 with most voters paused. Among 1,000 members the first two were 578 and 588.
-The program before had 308, 316 and 385 on one seed, and so fails the test by the last of those. It outlived the simulated overload on that seed, which counts neither a handshake's work nor an answer's length. Two spells differ by a few per cent, so a pause may bring 5% more.
+The program before had 308, 316 and 385 on one seed, and so fails the test by either of the last two. It outlived the simulated overload on that seed, which counts neither a handshake's work nor an answer's length.
+
+**Open:** the 588 of a pause among 1,000 members fails the test, which CI runs with 200. An allowance of 5% was tried and withdrawn: a review found that it also passes the program before, and that scatter does not explain the excess. It may be a bounded cost of the change of leader. Count the calls by second and by kind to tell.
 
 The script that found the collapse holds 200 real nodes to a share of a core, and pauses their leader. At four shares, from 10.1% down to 5.9%, no successor fell. It goes by the clock, and is not in the suite.
 

@@ -23,6 +23,8 @@ ANALYSTS, ANALYST_SIZES = 12, [1, 1.1, 1.25]
 MOST_PROBES = 32
 HANG_SECONDS = 30
 MOST_TWINS = 6
+# A point's factor can depend on those of the last 64 in its fit that are very near it. This share covers them.
+NEAR_WINDOW, NEAR_SHARE = 64, 1e-3
 STUBBORN_SITES, NEW_SITES = 3000, 600
 HOURLY_SITES = 20_000  # The fewest for which variances and predictors are kept.
 MOST_INVERTED_SITES = 3000  # For gradients and maps, whose references cost far more than a factor.
@@ -45,6 +47,7 @@ class Run:
         self.deadline = record.now() + patience
         self.datasets, self.fits, self.ended, self.survivors = [], [], [], []
         self.erased, self.maps = [], []
+        self.saved = {}  # By fit and `seq`, the requests of the fits whose survivors get twins.
         self.contents = {}  # The digest of each dataset that came in parts.
         self.gone = set()  # Nodes known to be destroyed, which the audit need not wait for.
 
@@ -258,8 +261,10 @@ def make_maps(client, fit, requests):
 def note_survivors(client, fit, requests):
     with contextlib.suppress(Denied):
         for request, evaluation in run_batch(client, fit, requests):
-            if evaluation["state"] == "saved" and evaluation["report"]["nodes_lost"]:
-                client.run.survivors.append(request)
+            if evaluation["state"] == "saved":
+                client.run.saved[fit, evaluation["seq"]] = request
+                if evaluation["report"]["nodes_lost"]:
+                    client.run.survivors.append((fit, evaluation["seq"]))
 
 
 def run_batch(client, fit, requests, cancels=0.12):
@@ -333,11 +338,32 @@ def download_every_file(client):
 def repeat_calmly(client, wide, optimized):
     """Fault-free twins of evaluations that lost a node, and of the optimized fits."""
     for route in (False, None), (True, None), (True, "far_field"):
-        survivors = [it for it in client.run.survivors if (it.get("method") == "multiscale", it.get("product")) == route]
-        for request in client.rng.sample(survivors, min(len(survivors), MOST_TWINS)):
-            fit = client.open_fit(wide)
-            client.outcome(fit, client.submit(fit, request, twin=True))
+        survivors = [it for it in client.run.survivors if route_of(client.run.saved[it]) == route]
+        for survivor in client.rng.sample(survivors, min(len(survivors), MOST_TWINS)):
+            make_twin(client, wide, survivor)
     client.follow(client.open_fit(optimized, optimize={}))
+
+
+def route_of(request):
+    return request.get("method") == "multiscale", request.get("product")
+
+
+def make_twin(client, dataset, survivor):
+    """The same request in a new fit, after the same near points."""
+    (old_fit, last), saved = survivor, client.run.saved
+    seqs = [last]
+    for seq in reversed(range(last)):
+        earlier = saved.get((old_fit, seq))
+        if earlier and any(later - seq <= NEAR_WINDOW and are_near(earlier, saved[old_fit, later]) for later in seqs):
+            seqs.append(seq)
+    fit = client.open_fit(dataset)
+    for seq in reversed(seqs):
+        client.outcome(fit, client.submit(fit, saved[old_fit, seq], twin=True))
+
+
+def are_near(request, other):
+    ours, theirs = request["parameters"], other["parameters"]
+    return ours.keys() == theirs.keys() and all(math.isclose(ours[it], theirs[it], rel_tol=NEAR_SHARE) for it in ours)
 
 
 def audit(client, node):

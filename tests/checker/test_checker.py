@@ -12,10 +12,11 @@ from pathlib import Path
 import pytest
 
 from . import liar, workload
+from .client import Client
 from .history import History
 from .judge import judge_folder
 from .lab import Lab, default_binary
-from .load import Run, load_for
+from .load import Run, load_for, make_twin
 from .network import Loopback
 from .reference import Reference
 from .rules import answers, extras, ledger
@@ -61,6 +62,22 @@ def test_the_reference_for_a_strip_agrees_with_the_dense_one(tmp_path):
 def lab(tmp_path_factory):
     with Lab(default_binary(), tmp_path_factory.mktemp("lab"), Loopback(3)) as running:
         yield running
+
+
+def test_a_twin_comes_after_the_same_near_points(lab, tmp_path):
+    client = Client("twins", Run(lab.urls, lab.token, tmp_path, seed=1))
+    dataset = client.upload("wide.csv", workload.csv(600, seed=1))
+    fit, checksums = client.open_fit(dataset), []
+    for variance in 16.8143, 25.0, 16.8166:
+        parameters = {"variance": variance, "range": 0.2, "smoothness": 1.5, "nugget": variance / 10}
+        request = {"parameters": parameters, "method": "multiscale"}
+        seq = client.submit(fit, request)
+        checksums.append(client.outcome(fit, seq)["report"]["checksum"])
+        client.run.saved[fit, seq] = request
+    make_twin(client, dataset, (fit, seq))
+    twins = client.list(client.run.fits[-1])["evaluations"]
+    assert twins[-1]["report"]["checksum"] == checksums[-1]
+    assert len(twins) == 2
 
 
 def record_through(lie, lab, folder):

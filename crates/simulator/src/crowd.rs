@@ -18,8 +18,6 @@ const TICK: Duration = Duration::from_millis(25);
 const SPELL: u64 = 30;
 /// The share of the leader's usual traffic that a voter can take in, while it is short of processor time.
 const CAPACITY: f64 = 0.85;
-/// Two spells in health differ by a few per cent.
-const SCATTER: f64 = 1.05;
 
 struct Crowd(Vec<Machine>);
 
@@ -44,7 +42,7 @@ pub fn play(members: usize, root: &Path) {
     crowd.0[leader].is_paused = true;
     let pause = crowd.spell("the leader is paused");
     crowd.0[leader].is_paused = false;
-    assert!(pause.offices_begun == 1 && pause.segments <= SCATTER * health.segments, "{pause:?}");
+    assert!(pause.offices_begun == 1 && pause.segments <= health.segments, "{pause:?}");
     let evicted = crowd.incarnations().into_iter().zip(incarnations).filter(|(now, before)| now != before);
     assert_eq!(evicted.count(), 0, "a living member was evicted");
     crowd.until_led("it is back", 30);
