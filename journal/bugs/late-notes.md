@@ -36,7 +36,7 @@ Without the second condition, every node that is moved by copying would keep del
 The independent testing of this fix found four faults in its first version, which are mended:
 
 - A leader without files has no note, and vouched for folders that had been copied over. Such a note now needs no leader's word.
-- The leader counted as a copy for as long as it ran, so the last of three voters that were moved in turn set its files aside. A leader that is no copy now clears that doubt in the others.
+- The leader counted as a copy for as long as it ran, so the last of three voters that were moved in turn set its files aside. A leader that is no copy now clears that doubt in the others. That [leaves a copy that leads at once](a-moved-leader-keeps-deleted-tables.md).
 - The notes of format 23 counted as originals. They now count as copies, so the leader's file decides.
 - Holders with full disks could write no note, so a table that they had was refused for good. On a full disk the note is now written in place.
 

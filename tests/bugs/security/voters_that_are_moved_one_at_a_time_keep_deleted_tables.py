@@ -1,12 +1,10 @@
 """Three voters are moved to new disks one at a time, each by a copy of its folder, while the other two work on. The
-manual says that "nodes may be copied one at a time". But the last one sets all its files aside, so every table that
-is deleted afterwards stays on it for 14 days.
+manual says that "nodes may be copied one at a time". But one that wins the election on its return sets all its files
+aside, and so do those that move after it. Their tables then stay for 14 days, even if they are deleted.
 
-`started_on_a_copy` (crates/ledger/src/context.rs) lasts as long as the process, even once the others have brought
-that voter up to date. When the last voter moves, any leader was started on a copy (`Findings::went_back`).
+Only a leader that is no copy clears `started_on_a_copy` (crates/ledger/src/context.rs). Nobody clears a leader's own.
 
-It breaks P51. A right program lets a voter vouch once a leader that was no copy has led it. The control moves by
-`mv`."""
+It breaks P51. A right program lets any voter that is no copy vouch for the history. The control moves by `mv`."""
 
 import shutil
 import signal
