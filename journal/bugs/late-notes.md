@@ -45,3 +45,8 @@ The only rule that would cover it is to set files aside after every stop of the 
 Also, a holder misses the signs if it first starts after the leader has been restarted once more, or if a folder of format 23 was copied over in place.
 
 **Tests.** The cases above, `lost-data/whole_older_folders_erase_a_table_that_was_acknowledged_since`, `test_set_aside.py`, and the simulator's `older_ledgers`.
+
+The independent testing of the mended version found two more ways, which are **open**. 5f7bdd7f loses the table in both too.
+
+- `lost-data/an_older_folder_that_is_copied_over_a_full_disk_erases_an_acknowledged_table`: a note that is written in place keeps its inode, so the older note that is copied over it passes for an original.
+- `lost-data/a_ledger_that_is_copied_over_vouches_for_a_restored_folder_of_datasets`: after `rm -r data/datasets; cp -a backup/. data` the leader decides, and its ledger has kept its inode. Its own copied note should count against it.

@@ -8,4 +8,6 @@
 
 **Test.** `test_a_twin_comes_after_the_same_near_points` in `tests/checker/test_checker.py`.
 
-**Left.** That point paid for a gradient, and its report has no `smoothed_from`. Whether such steps are worth a gradient has not been measured.
+A review confirmed it: one node with no fault gives the harmed run's checksum once the near point has gone before.
+
+**Left.** With `--upgrade-from`, a near point that the earlier release computed can be repeated and compared, which is a false alarm if the releases' bits differ. Also, the point paid for a gradient, and its report has no `smoothed_from`. Whether such steps are worth a gradient has not been measured.

@@ -61,6 +61,8 @@ compared_with <- function(expression, name, scope, callers = NULL) {
   own <- own_functions(expression[[1]], scope$env, callers)[[callee]]
   if (!is.null(own)) {
     formal <- names(Filter(function(it) identical(it, as.name(name)), as.list(match.call(own, expression))))[1]
+    # What it compares after it has recoded the column are no labels of the data.
+    if (!isTRUE(formal %in% names(formals(own))) || assigns_to(body(own), formal)) return(deeper)
     return(c(deeper, compared_with(body(own), formal, list(env = environment(own)), c(callers, callee))))
   }
   named <- switch(callee,
@@ -68,8 +70,16 @@ compared_with <- function(expression, name, scope, callers = NULL) {
     factor = , ordered = match.call(factor, expression)$levels
   )
   labels <- if (!has_columns(named, scope)) value_of(named, scope["env"])
-  # A table such as `clay[soil]` has its labels as names.
-  c(deeper, if (callee == "[") names(labels) else if (is.character(labels)) labels)
+  if (callee != "[") return(c(deeper, if (is.character(labels)) labels))
+  # A table such as `clay[soil]` has its labels as names, and `shares[soil, "clay"]` as those of its rows.
+  c(deeper, if (length(arguments) == 2) names(labels) else unlist(dimnames(labels)[is_column[-1]]))
+}
+
+assigns_to <- function(expression, name) {
+  if (!is.call(expression)) return(FALSE)
+  is_assignment <- is_call_to(expression, "<-") || is_call_to(expression, "=")
+  (is_assignment && identical(all.vars(expression[[2]])[1], name)) ||
+    any(vapply(Filter(is.call, as.list(expression)), assigns_to, NA, name))
 }
 
 # Later rows for a fit must bring all that goes by row. `old$value` would still be that of the first rows.
