@@ -61,8 +61,7 @@ compared_with <- function(expression, name, scope, callers = NULL) {
   own <- own_functions(expression[[1]], scope$env, callers)[[callee]]
   if (!is.null(own)) {
     formal <- names(Filter(function(it) identical(it, as.name(name)), as.list(match.call(own, expression))))[1]
-    # What it compares after it has recoded the column are no labels of the data.
-    if (!isTRUE(formal %in% names(formals(own))) || assigns_to(body(own), formal)) return(deeper)
+    if (!keeps_argument(own, formal)) return(deeper)
     return(c(deeper, compared_with(body(own), formal, list(env = environment(own)), c(callers, callee))))
   }
   named <- switch(callee,
@@ -70,10 +69,16 @@ compared_with <- function(expression, name, scope, callers = NULL) {
     factor = , ordered = match.call(factor, expression)$levels
   )
   labels <- if (!has_columns(named, scope)) value_of(named, scope["env"])
-  if (callee != "[") return(c(deeper, if (is.character(labels)) labels))
-  # A table such as `clay[soil]` has its labels as names, and `shares[soil, "clay"]` as those of its rows.
-  c(deeper, if (length(arguments) == 2) names(labels) else unlist(dimnames(labels)[is_column[-1]]))
+  c(deeper, if (callee == "[") labels_of_index(labels, is_column[-1]) else if (is.character(labels)) labels)
 }
+
+# A table such as `clay[soil]` has its labels as names, and `shares[soil, "clay"]` as those of its rows.
+labels_of_index <- function(table, is_column) {
+  if (length(is_column) == 1) names(table) else unlist(dimnames(table)[is_column])
+}
+
+# Whether a function has an argument of this `name`, and leaves it as it is. A recoded column has other labels.
+keeps_argument <- function(own, name) isTRUE(name %in% names(formals(own))) && !assigns_to(body(own), name)
 
 assigns_to <- function(expression, name) {
   if (!is.call(expression)) return(FALSE)
