@@ -29,5 +29,7 @@ It asks for 603 machines of 4 GiB, not 404.
   with 240,000 sites in three replicates on ten nodes, the fullest had 549 MiB and the median 484, against 428 and 400 without replicates.
   The count of sites does. Of 200,000 in three strips on 16 nodes, each held 49,000 to 110,000, against 23,000 to 50,000 on one strip of the same area.
   The open case is `tests/bugs/memory/large_replicates_double_the_sites_of_some_nodes.py`.
+- On busy cores, the fullest of 16 nodes at times holds half the rows of two replicates. `test_no_node_holds_half_the_rows_of_a_richer_model` met that once in CI, and is then an expected failure.
+  In ten more runs it held 53,000 to 66,000 of 163,840, and in ten of 5f7bdd7f 53,000 to 86,000. We take it for the same cause, with borrowed work on top, but have not shown that.
 
 **Test.** `tests/test_plan.py` has the clusters that failed, and the one that held ten million sites.

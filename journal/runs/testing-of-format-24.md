@@ -60,3 +60,18 @@ One run each on 32 cores, which is too few to tell a difference of this size. A 
 |---|---|---|
 | With the fixes | 1,839 | 54 |
 | 5f7bdd7f | 1,919 | 48 |
+
+## The searches, on the last numerics
+
+Eight climbs were started for half an hour, on seeds 7701 to 7708. Six ran to the end, and tried 69,669 problems. Two stopped early, since the search could not judge a gradient whose information is withheld. So the full half hour on eight cores is still to be run.
+
+Two climbs reported a gradient far outside its bound, both at an `angle` of 1e-9. The reference was wrong: its difference took a step of 1e-34. For one of them, a difference of the program's own log-likelihoods gave the program's 41.12831, and not the reference's 41.172.
+With a step of 1e-25 the two errors are 0.76 and 0.002 of their bounds. Nothing else was outside a bound.
+
+The search over terms ran for half an hour from seed 500000, and found nothing.
+
+## Leads of the last testing
+
+- `anova` rejected 9.3% of 483 flat datasets at the 5% level, where a factor with levels of 4 and 5 rows is in both the mean and the scale. 5f7bdd7f rejected 16%. It has no case yet.
+- Labels of seven digits in single precision may pass for new levels (`levels.rs`). That is from reading only.
+- With 38 faults on crowded cores, five requests took 70 to 179 s. None did on a second run with the cores to itself.

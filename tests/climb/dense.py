@@ -167,7 +167,9 @@ class Exact:
 
     def derivative(self, name):
         """By a difference, whose step is smaller still from zero."""
-        step = Decimal("1e-25") * (abs(self.q[name]) or Decimal("1e-25") * self.ordinary(name))
+        # A step in proportion to an angle near 0 would be lost in the kernel's error.
+        size = ONE if name == "angle" else abs(self.q[name])
+        step = Decimal("1e-25") * (size or Decimal("1e-25") * self.ordinary(name))
         moved = Exact(self.rows, self.n, self.terms, self.q | {name: self.q[name] + step}, self.request)
         return (moved.fit(self.values).loglik - self.loglik) / step
 

@@ -29,7 +29,8 @@ def tried(cluster, genes, aim):
     if answer["state"] != "saved":
         return {"refused": answer["error"]["code"]}
     seen = of_loglik(answer, problem.exact) if "loglik" in answer else {}
-    if answer.get("gradient_error_bound"):
+    # The bound is in units of the information, so it cannot be judged where that is withheld.
+    if answer.get("gradient_error_bound") and "information_withheld" not in answer:
         seen["gradient"] = of_gradient(answer, problem.exact)
     elif "information" in answer:
         seen["gradient"] = of_missing_derivatives(answer, problem)
