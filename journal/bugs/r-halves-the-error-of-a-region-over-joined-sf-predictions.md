@@ -6,6 +6,17 @@
 
 **Cause.** The parts' draws are independent. `sf` has its own `rbind`, which drops the marks that tell of that in a data frame.
 
-**Open.** The refusal that asks for the scale warns of it. A cure needs a class of its own for such predictions, or a column that names each row's evaluation.
+**Fix** (`clients/r/R/signatures.R`). The last byte of each of a row's first eight draws holds four bits of its evaluation's signature, and their complement. A region with two signatures is refused.
+That replaces the table of first draws that `rbind()` kept. The options that lost were reasoned out, and not built:
 
-**Test.** `tests/bugs/clients/r_halves_the_error_of_a_region_over_joined_sf_predictions.py`.
+| Option | Why not |
+|---|---|
+| A class for `sf` predictions | `st_sf()` puts `sf` first again after any cut, and it does nothing for terra's points and tiles |
+| A column that names the evaluation | `prediction[-(1:4)]` would take it for a draw, and choosing columns loses it |
+| A list of this session's predictions | It grows, and lacks those of workers, which is where parts come from |
+
+**Left.** Arithmetic on the draws, a CSV file or single precision wipes the signature. Such rows are refused only if the package's own `rbind()` has seen them joined. With under eight draws a signature is shorter: with one, a sixteenth of all pairs of parts share theirs.
+
+**Cost.** Eight draws move by under 6e-14 of their size.
+
+**Tests.** `tests/bugs/clients/r_halves_the_error_of_a_region_over_joined_sf_predictions.py` and `r_misjudges_regions_over_predictions_that_other_packages_have_joined.py`.

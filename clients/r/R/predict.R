@@ -68,7 +68,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   if (!is.null(limit)) columns$exceedance <- stats::pnorm(to_gaussian(object, limit), normal[[1]], sqrt(normal[[2]]), lower.tail = FALSE)
   columns[names(logs)] <- logs
   columns$scale <- found[["scale"]]
-  if (nsim > 0) columns <- cbind(columns, found[startsWith(names(found), "draw")] + new$offset)
+  if (nsim > 0) columns <- cbind(columns, signed(found[startsWith(names(found), "draw")] + new$offset))
   prediction <- if (is.null(source[["sites"]])) {
     table <- data.frame(with_marks(new$sites, new[["marks"]]), columns, check.names = FALSE)
     structure(table, geographic = model$geographic, crs = model[["crs"]], east_and_north = east_and_north(model), class = c("cholla_prediction", "cholla_marked", "data.frame"))
@@ -79,7 +79,6 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   attr(prediction, "withholds_period_errors") <- attr(found, "withholds_period_errors")
   attr(prediction, "error_bound") <- attr(found, "error_bound")
   attr(prediction, "transform") <- model[["transform"]]
-  attr(prediction, "drawn_by") <- if (nsim > 0) sprintf("%d %a", draws$seed, sum(columns$draw1, na.rm = TRUE))
   with_warnings(prediction, warnings_of(object, cluster))
 }
 

@@ -45,7 +45,7 @@ check_limit <- function(limit, rows = 1) {
 # What is `made` from a `prediction`, with the marks of that.
 marked_like <- function(made, prediction) {
   if (!is.data.frame(made) && !inherits(made, "SpatRaster")) return(made)
-  for (name in c("error_bound", "withholds_period_errors", "warnings", "transform", "drawn_by", "joined_draws")) {
+  for (name in c("error_bound", "withholds_period_errors", "warnings", "transform", "joined_draws")) {
     attr(made, name) <- attr(prediction, name, exact = TRUE)
   }
   attr(made, "scale") <- marked_scale(prediction)
@@ -69,7 +69,9 @@ cbind.cholla_marked <- function(..., deparse.level = 1) of_one_scale(cbind.data.
 
 #' @export
 rbind.cholla_marked <- function(..., deparse.level = 1) {
-  with_joined_draws(of_one_scale(rbind.data.frame(...), list(...)), list(...))
+  made <- of_one_scale(rbind.data.frame(...), list(...))
+  is_joined <- any(vapply(list(...), has_joined_draws, NA)) || varies_in_signature(signatures(made))
+  `attr<-`(made, "joined_draws", if (is_joined) TRUE)
 }
 # nolint end
 
@@ -83,31 +85,4 @@ of_one_scale <- function(made, parts) {
     attr(made, name) <- unique(unlist(lapply(parts, attr, name, exact = TRUE)))
   }
   made
-}
-
-# Draws are joint only within one evaluation. What is `made` from the rows of several `parts` knows each row's by its
-# first draw, which stays with it wherever it is moved.
-with_joined_draws <- function(made, parts) {
-  of_part <- function(part) {
-    by <- attr(part, "drawn_by")
-    if (!is.null(by) && is.null(attr(part, "joined_draws"))) list(list(by = by, first = part[["draw1"]]))
-  }
-  joined <- c(unlist(lapply(parts, attr, "joined_draws"), FALSE), unlist(lapply(parts, of_part), FALSE))
-  `attr<-`(made, "joined_draws", if (length(unique(lapply(joined, `[[`, "by"))) > 1) joined)
-}
-
-# Refuses the `members` of regions if some region has rows of a `prediction` from several evaluations.
-refuse_separate_draws <- function(prediction, table, members) {
-  joined <- attr(prediction, "joined_draws")
-  if (is.null(joined)) return()
-  firsts <- lapply(joined, `[[`, "first")
-  by <- rep(vapply(joined, `[[`, "", "by"), lengths(firsts))[match(table[["draw1"]], unlist(firsts))]
-  counts <- members$inside & members$weights > 0
-  is_joint <- function(own) !anyNA(own) && all(own == own[1])
-  if (!length(by) || !all(tapply(by[counts], members$regions[counts], is_joint))) {
-    invalid(
-      "a region has rows of several predictions, whose draws are independent; predict all its sites at once, ",
-      "or use cholla_predict_regions()"
-    )
-  }
 }

@@ -1,8 +1,8 @@
 """Predictions at `sf` points are made in four parts and joined by `rbind()`. `cholla_regions()` only asks for `scale
 = "value"`, and with that gives about half the standard error, since the parts' draws are independent. It breaks P26.
 
-`sf` has its own `rbind`, so `with_joined_draws` (scale.R) never runs. A right program refuses, as it does for data
-frames, or says so when it asks for the scale. In the control, all the points are predicted at once."""
+`sf` has its own `rbind`, which drops the marks of a prediction. A right program refuses, as it does for data
+frames. In the control, all the points are predicted at once."""
 
 from _maps_common import UTM, accept_refusals, node, r, survey
 from verdict import verdict

@@ -1,0 +1,54 @@
+# Draws are joint only within one evaluation, so no region may span rows of several. Other packages drop attributes when
+# they join points, tables or tiles. So each row bears its evaluation's *signature* in the last byte of its first draws,
+# which moves those by under 6e-14 of their size.
+# See journal/bugs/r-halves-the-error-of-a-region-over-joined-sf-predictions.md for the options that lost.
+
+SIGNED_DRAWS <- paste0("draw", 1:8)
+# Each has four bits and their complement, so a byte that was computed anew seldom passes for one.
+SIGNS <- as.raw(16 * 0:15 + 15:0)
+
+# A column for each number, with the least significant first.
+as_bytes <- function(numbers) matrix(writeBin(as.double(numbers), raw(), endian = "little"), 8)
+
+# The `draws` of one evaluation, with a signature that is made from them.
+signed <- function(draws) {
+  digest <- as.integer(as_bytes(sin(sum(draws[[1]], na.rm = TRUE)))[1:4])
+  signs <- stats::setNames(SIGNS[c(digest %% 16, digest %/% 16) + 1], SIGNED_DRAWS)
+  for (name in intersect(SIGNED_DRAWS, names(draws))) {
+    bytes <- as_bytes(draws[[name]])
+    bytes[1, is.finite(draws[[name]]) & draws[[name]] != 0] <- signs[[name]]
+    draws[[name]] <- readBin(c(bytes), "double", ncol(bytes), endian = "little")
+  }
+  draws
+}
+
+# That of each row of a `table`, as a number. It is NA if the row's draws were rounded, or computed with.
+signatures <- function(table) {
+  found <- double(nrow(table))
+  for (name in intersect(SIGNED_DRAWS, names(table))) {
+    found <- 16 * found + match(as.integer(as_bytes(table[[name]])[1, ]), as.integer(SIGNS))
+  }
+  if (is_chance(found, sum(SIGNED_DRAWS %in% names(table)))) found + NA else found
+}
+
+# Whether no more rows are signed than so many `draws` without a signature could seem to be.
+is_chance <- function(found, draws) {
+  stats::pbinom(sum(!is.na(found)) - 1, length(found), 16^-draws, lower.tail = FALSE) > 1e-6
+}
+
+varies_in_signature <- function(found) length(unique(stats::na.omit(found))) > 1
+
+# Whether rbind() has seen it made from several evaluations.
+has_joined_draws <- function(prediction) !is.null(attr(prediction, "joined_draws"))
+
+# Refuses the `members` of regions if some region may have rows of a `prediction` from several evaluations.
+refuse_separate_draws <- function(prediction, table, members) {
+  counts <- members$inside & members$weights > 0
+  is_apart <- function(own) varies_in_signature(own) || has_joined_draws(prediction) && anyNA(own)
+  if (any(tapply(signatures(table)[counts], members$regions[counts], is_apart))) {
+    invalid(
+      "a region has rows of several predictions, whose draws are independent; predict all its sites at once, ",
+      "or use cholla_predict_regions()"
+    )
+  }
+}
