@@ -1,11 +1,20 @@
 # Ignoring the spelling misses the labels that a converted column is compared with
 
-> Open, in Python and R. 5f7bdd7f has it too.
+> The formula is now tried under each spelling, and no longer read for comparisons.
 
 **Found** by the independent testing of the fixes to labels. The data has both `Urban` and `urban`, and the mean is `I(as.character(kind) %in% c("urban", "road"))`. Means are off by 4.28, with no refusal. With the rows reversed they are right.
 
-**Cause.** A label takes the formula's spelling only where the [bare column is compared with it](spelling-ignore-takes-a-formulas-other-strings-for-labels.md), and otherwise that of its first row. `factor(kind)`, `kind.values`, `grepl` and `str.contains` escape likewise.
+**Cause.** A label took the formula's spelling only where the [bare column is compared with it](spelling-ignore-takes-a-formulas-other-strings-for-labels.md), and otherwise that of its first row. `factor(kind)`, `kind.values`, `grepl` and `str.contains` escaped likewise.
 
-**To try.** Stop reading the formula for labels. Work out the term under each spelling that the data has, and refuse if they differ.
+**Fix** (`spellings.py`, `spellings.R`). A label's candidates are its spellings in the table, and any string within the formula's reach that matches it. Each expression is worked out on the label's rows under each, and under a text that means nothing.
+It *knows* a spelling that it treats otherwise than that text. The label gets a known one, and is refused if two known ones give different values. If none is known it gets the formula's, which `relevel()` may need, or else its first row's.
+To refuse whenever two spellings differ lost: that would refuse `kind == "urban"`, for which the option exists.
 
-**Test.** `tests/bugs/clients/spelling_ignore_misses_labels_that_a_converted_column_is_compared_with.py`, which is expected to fail.
+A frame's text that a formula computes with had never been merged, so `kind.str.startswith("urb")` missed `Urban` in any order of the rows. It is merged now.
+
+**Left.** A pattern that fits no spelling in the table, as `"urb"` beside only `Urban`, finds nothing, as it would without the option.
+
+**Cost.** Under `spelling ignore`, such a column is read once more. A label with several candidates takes an evaluation for each, and one more; Python first tries all labels at once, since one by one 2,000 took 48 s.
+A term that cuts a label up, such as `substr(kind, 1, 1)`, is refused if the table has both `Urban` and `urban`.
+
+**Tests.** `tests/bugs/clients/spelling_ignore_misses_labels_that_a_converted_column_is_compared_with.py` and `spelling_ignore_leaves_a_formulas_terms_to_the_first_row.py`.

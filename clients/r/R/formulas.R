@@ -29,64 +29,6 @@ without_subtracted <- function(formula, data, geometry = NULL) {
   formula
 }
 
-# Under `spelling = "ignore"`, a label has the spelling of its first row. Those that the `formulas` name get theirs,
-# unless a fit has `learnt` them.
-with_spelling_of <- function(formulas, data, learnt = NULL) {
-  if (!identical(session$reader$options[["spelling"]], "ignore")) return(data)
-  for (name in names(Filter(function(it) (is.character(it) || is.factor(it)) && !is_unread(it), data))) {
-    texts <- unique(unlist(lapply(formulas, texts_beside, name, data)))
-    if (!length(texts)) next
-    labels <- if (is.factor(data[[name]])) levels(data[[name]]) else as.character(data[[name]])
-    places <- match_labels(labels, texts)
-    labels <- ifelse(is.na(places) | labels %in% learnt[[name]], labels, texts[places])
-    if (is.factor(data[[name]])) levels(data[[name]]) <- labels else data[[name]][] <- labels
-  }
-  data
-}
-
-# The labels that a `formula` compares the bare column of this `name` with. Those that it makes of them are none.
-texts_beside <- function(formula, name, data) {
-  scope <- list(data = data, env = environment(formula))
-  stats::na.omit(unlist(lapply(variables_in(formula, data), compared_with, name, scope), use.names = FALSE))
-}
-
-# The same for an `expression`, and for the user's own functions that it gives the column to. `callers` end a recursion.
-compared_with <- function(expression, name, scope, callers = NULL) {
-  if (!is.call(expression)) return(NULL)
-  arguments <- as.list(expression)[-1]
-  deeper <- lapply(Filter(is.call, arguments), compared_with, name, scope, callers)
-  is_column <- vapply(arguments, identical, NA, as.name(name))
-  if (!any(is_column)) return(deeper)
-  callee <- deparse1(expression[[1]])
-  own <- own_functions(expression[[1]], scope$env, callers)[[callee]]
-  if (!is.null(own)) {
-    formal <- names(Filter(function(it) identical(it, as.name(name)), as.list(match.call(own, expression))))[1]
-    if (!keeps_argument(own, formal)) return(deeper)
-    return(c(deeper, compared_with(body(own), formal, list(env = environment(own)), c(callers, callee))))
-  }
-  named <- switch(callee,
-    "==" = , "!=" = , "%in%" = , is.element = , match = , relevel = , "[" = c(arguments[!is_column], NA)[[1]],
-    factor = , ordered = match.call(factor, expression)$levels
-  )
-  labels <- if (!has_columns(named, scope)) value_of(named, scope["env"])
-  c(deeper, if (callee == "[") labels_of_index(labels, is_column[-1]) else if (is.character(labels)) labels)
-}
-
-# A table such as `clay[soil]` has its labels as names, and `shares[soil, "clay"]` as those of its rows.
-labels_of_index <- function(table, is_column) {
-  if (length(is_column) == 1) names(table) else unlist(dimnames(table)[is_column])
-}
-
-# Whether a function has an argument of this `name`, and leaves it as it is. A recoded column has other labels.
-keeps_argument <- function(own, name) isTRUE(name %in% names(formals(own))) && !assigns_to(body(own), name)
-
-assigns_to <- function(expression, name) {
-  if (!is.call(expression)) return(FALSE)
-  is_assignment <- is_call_to(expression, "<-") || is_call_to(expression, "=")
-  (is_assignment && identical(all.vars(expression[[2]])[1], name)) ||
-    any(vapply(Filter(is.call, as.list(expression)), assigns_to, NA, name))
-}
-
 # Later rows for a fit must bring all that goes by row. `old$value` would still be that of the first rows.
 refuse_outside_rows <- function(expression, scope) {
   if (has_columns(expression, scope)) {

@@ -28,9 +28,10 @@ meetings_in <- function(code, home, callers = NULL) {
 # The functions that some `code` names, and that belong to no package.
 own_functions <- function(code, home, callers = NULL) {
   found <- mget(setdiff(all.names(code), callers), home, "function", list(NULL), inherits = TRUE)
-  is_own <- function(it) typeof(it) == "closure" && !isNamespace(topenv(environment(it))) && !isS4(it)
-  Filter(is_own, found)
+  Filter(is_own_function, found)
 }
+
+is_own_function <- function(it) typeof(it) == "closure" && !isNamespace(topenv(environment(it))) && !isS4(it)
 
 meeting <- function(name) {
   stand_in <- switch(name, factor = , ordered = of_levels(name), strptime = of_format, of_two_sides(name))

@@ -36,7 +36,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   for (name in intersect(located$added, named)) if (is.character(located$data[[name]])) located$data[[name]] <- unname(located$sites[, name])
   as_labelled <- function(data) with_dates_as_labels(data, uses, source$is_file, fitted[["learnt"]])
   read <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
-  read <- with_spelling_of(c(formula, own_scale$terms, marks), read)
+  read <- with_spelling_of(c(formula, own_scale$terms, marks), read, located$data)
   used <- read[intersect(names(uses), names(read))]
   formula <- with_meetings(formula)
   marks <- lapply(marks, with_meetings)

@@ -26,10 +26,11 @@ read_as_fitted <- function(model, data, uses, widths = NULL) {
   }
   learnt <- learnt_of(model)
   widths <- widths[intersect(names(widths), names(uses))]
+  given <- data
   data <- read_new_sites(data, uses, replace(learnt, names(widths), list(double())))
   for (name in names(widths)) data[[name]] <- padded(data[[name]], widths[[name]])
   formulas <- lapply(c(model$terms, model[["spread"]]$terms, model[["marks"]]), with_constants, model[["constants"]])
-  data <- with_spelling_of(formulas, data, learnt)
+  data <- with_spelling_of(formulas, data, given, learnt)
   read_evident(data, setdiff(names(uses), names(learnt)), of_new_sites = TRUE)
 }
 

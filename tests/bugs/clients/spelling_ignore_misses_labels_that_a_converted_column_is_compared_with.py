@@ -2,8 +2,8 @@
 whether `as.character(kind)`, or `kind.astype(str)`, is among "urban" and "road". If the first row says `Urban`, all
 those rows count as neither, even the ones that say `urban`. Python and R fit and map so in silence.
 
-The cause: labels get their first row's spelling, and only those that the bare column is compared with are respelt
-(`_compared_with` in terms.py, `compared_with` in formulas.R). It breaks N59 and P16: the order of the rows decides the
+The cause: labels get their first row's spelling, and only those that the bare column is compared with are respelt.
+It breaks N59 and P16: the order of the rows decides the
 model. A right program matches the label or refuses. In the control the first row says `urban`."""
 
 import cholla

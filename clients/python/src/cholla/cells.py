@@ -3,6 +3,7 @@
 import re
 import sys
 from collections.abc import Mapping, Sequence, Set
+from dataclasses import replace
 from decimal import Decimal
 from enum import Enum
 from numbers import Real
@@ -161,17 +162,10 @@ def matched(column: Column, data: Column, uses: Set[Use], reader: Reader, *, is_
     raise InvalidInput(f"{where}: {label!r} is not among the levels of {data.name!r} in the data, {list(levels)[:101]}{advice}")
 
 
-def spelt_as(texts: Sequence[str], column: Column, reader: Reader) -> Column:
-    """A column of the data, in which each label that counts as one of a formula's `texts` is spelt as that is."""
-    if not texts or reader.options.get("spelling") != "ignore" or not _is_text(column):
-        return column
-    labels = column.dropna().unique().tolist()
-    names = {label: texts[place] for label, place in zip(labels, reader.places(labels, texts), strict=True) if place >= 0}
-    respelt = column.astype(object).replace(names)
-    if not isinstance(column.dtype, pd.CategoricalDtype):
-        return respelt.astype(column.dtype)
-    categories = dict.fromkeys(names.get(it, it) for it in column.cat.categories)
-    return respelt.astype(pd.CategoricalDtype(list(categories), bool(column.cat.ordered)))
+def labels_of(source: Source, name: str, spelling: str, **request: Any) -> Column:
+    """A column as labels, under this option for their `spelling`. Its gaps have been judged already."""
+    reader = replace(source.reader, options={**source.reader.options, "spelling": spelling, "missing": ["none"]})
+    return _read(replace(source, reader=reader), [{"name": name, "uses": {Use.FACTOR}}], request)[0][0]
 
 
 def numbered(column: Column, data: Column) -> Column:

@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from . import bases, cells, longitudes, operands, pollutants
+from . import bases, cells, longitudes, operands, pollutants, spellings
 from .bases import Bases, Learnt, Variable
 from .bodies import Parts
 from .cells import Use
@@ -205,14 +205,11 @@ class Data:
         rows = self.marks.zoned_alike(frame[complete], self.frame).copy()
         for name, use in uses.items():
             rows[name] = cells.matched(rows[name], self._labels(name, data[name]), use, source.reader, is_open=name not in known).array
-            # A formula may name a label that the data lacks.
-            texts = [text for it in self.all_terms if isinstance(it, Formula) for text in it.texts_beside(name)]
-            if texts and not (is_known := rows[name].isin(data[name])).all():
-                respelt = cells.spelt_as(list(dict.fromkeys(texts)), rows[name], source.reader)
-                rows[name] = rows[name].where(is_known, respelt)
         for name, width in widths.items():
             rows[name] = operands.spelt(rows[name], width)
-        for terms in (it for it in self.all_terms if isinstance(it, Formula)):
+        formulas = [it for it in self.all_terms if isinstance(it, Formula)]
+        rows = spellings.chosen(rows, formulas, table, np.flatnonzero(complete), data)
+        for terms in formulas:
             terms.check_is_by_row()
             # Where the data had numbers, truth values would be computed with in half precision.
             truths = [name for name in rows.select_dtypes(bool) if self.frame[name].dtype.kind in "iuf"]
@@ -281,9 +278,6 @@ def prepare(
         found = Axes.find(source, **axes, others=frame)
         own = replace(source, frame=source.sites.assign(z=source.heights), refusals={})
         _, sites = _with_sites(own if found.origin == "geometry" else source, {}, found)
-    for name in frame.columns if formulas else ():
-        texts = [text for formula in formulas for text in formula.texts_beside(name)]
-        frame = frame.assign(**{name: cells.spelt_as(list(dict.fromkeys(texts)), frame[name], source.reader)}) if texts else frame
     # A raster's empty cells are no mistake.
     fate, total = "are dropped" if drop_missing or source.raster else None, len(frame)
     if pair:
@@ -294,6 +288,7 @@ def prepare(
     else:
         complete = complete_rows([frame, sites], fate)
         frame, sites, rows = frame[complete], sites[complete], np.flatnonzero(complete)
+    frame = spellings.chosen(frame, formulas, source, rows)
     data = Data(frame, sites, found, terms, marks.in_order(frame, source.reader), spread)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]

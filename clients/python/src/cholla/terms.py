@@ -18,6 +18,7 @@ from formulaic.parser.algos.tokenize import tokenize  # type: ignore[import-unty
 from formulaic.parser.types import Factor, Term  # type: ignore[import-untyped]
 from formulaic.transforms import TRANSFORMS  # type: ignore[import-untyped]
 from formulaic.transforms.contrasts import TreatmentContrasts  # type: ignore[import-untyped]
+from numpy.typing import NDArray
 
 from . import arithmetic, integers, mismatches, operands, rowwise, scales
 from .bases import Learnt, Variable
@@ -89,6 +90,31 @@ class Columns:
         return self._levels.get(name, ())
 
 
+class Expression:
+    """One variable of a formula, which is the only term of its `side`.
+
+    Attributes:
+        strings: All that are written in it.
+    """
+
+    def __init__(self, text: str, side: Any) -> None:
+        self.text, self._side = text, side
+        constants = (it.value for it in ast.walk(_parsed(text)) if isinstance(it, ast.Constant))
+        self.strings = [it for it in constants if isinstance(it, str)]
+
+    def on(self, frame: pd.DataFrame) -> "NDArray[np.object_] | None":
+        """Its values, with a row for each of the `frame`'s. Nothing if it fails."""
+        try:
+            rows = _widened(frame.filter(list(dict(_uses(self._side)))), self._side)
+            classes = {name: operands.class_of(it) for name, it in rows.items()}
+            with np.errstate(all="ignore"):
+                found, _ = _materializer(self._side, rows, classes)._evaluate(self.text, {}, formulaic.ModelSpec([]))
+            found = getattr(found, "__wrapped__", found)
+            return np.array(pd.DataFrame(found) if isinstance(found, dict) else found, object).reshape(len(frame), -1)
+        except Exception:
+            return None
+
+
 class Formula:
     """As `Columns`, from a formula such as `log(zinc) ~ soil + poly(elevation, 2)`."""
 
@@ -149,11 +175,12 @@ class Formula:
         with np.printoptions(floatmode="unique"):
             return repr(state) if (state := self._spec.transform_state) else ""
 
-    def texts_beside(self, column: str) -> list[str]:
-        """The labels that its expressions compare a bare `column` with."""
-        factors = (it for side in (self._left, self._right) for term in side for it in term.factors if it.eval_method.value == "python")
-        named = (part for it in factors for node in ast.walk(_parsed(it.expr)) for part in _compared_with(node, column))
-        return list(dict.fromkeys(it.value for part in named for it in ast.walk(part) if isinstance(it, ast.Constant) and isinstance(it.value, str)))
+    def expressions_of(self, column: str, *, of_new_sites: bool = False) -> list["Expression"]:
+        """Those that compute with a `column`, or name its levels."""
+        sides = [self._right] if of_new_sites else [self._left, self._right]
+        alone = {it.expr: formulaic.SimpleFormula([Term([it])]) for side in sides for term in side for it in term.factors}
+        takes = {(column, Use.OPERAND), (column, Use.NAMED_LEVELS)}
+        return [Expression(text, side) for text, side in alone.items() if takes.intersection(_uses(side))]
 
     def check_what_is_taken_out(self) -> None:
         """Refuses a name that may be misspelt. A saved fit is not asked, since it keeps only the columns that it uses."""
@@ -259,23 +286,6 @@ def _with_parts_as_terms(text: str, columns: Sequence[str]) -> str:
     for part in reversed([it for it in names if it.token.partition(".dt.")[0] in columns]):
         text = text[: part.source_start] + text[part.source_start :].replace(part.token, f"I({part.token})", 1)
     return text
-
-
-def _compared_with(node: ast.AST, column: str) -> list[ast.expr]:
-    """The constants of one step of an expression that name labels of a `column`. Those that it maps labels to name none."""
-    match node:
-        case ast.Compare(left, [ast.Eq() | ast.NotEq()], [right]):
-            subject, others = (right, [left]) if isinstance(left, ast.Constant) else (left, [right])
-        case ast.Call(ast.Attribute(ast.Name("np"), "isin") | ast.Name("C"), [subject, *rest], keywords):
-            others = [*rest, *(it.value for it in keywords)]
-        case ast.Call(ast.Attribute(subject, "map" | "replace"), [ast.Dict(keys)]):
-            others = [it for it in keys if it]
-        case ast.Call(ast.Attribute(subject, "isin" | "eq" | "ne" | "replace"), [first, *_]):
-            others = [first]
-        case _:
-            return []
-    is_bare = (isinstance(subject, ast.Name) or _callee(subject) == "Q") and dict(_names(subject, Use.TERM)).keys() == {column}
-    return [it for it in others if is_bare and _callee(it) != "Q"]
 
 
 def _without_unused_categories(frame: pd.DataFrame, names: Collection[Any]) -> pd.DataFrame:
