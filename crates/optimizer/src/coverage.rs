@@ -3,6 +3,7 @@
 //! The map is cut into *regions* of equally many rows, and each region into *parts*. Errors at nearby rows are correlated, so
 //! chance is not that of independent trials. It is measured by how much the parts of one region differ. Rows that were held out
 //! as one *group* have like errors too, so chance is also measured by how much the groups in one region differ.
+//! What a group shares all over the map, as a day does, cancels between regions. So those are also compared group by group.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +24,8 @@ const MATTERS: f64 = 0.6;
 
 /// Groups are counted in so many lots, by the remainder of their numbers.
 const LOTS: usize = 16;
+/// A standardized error counts as at most this, lest one faulty row hide all others.
+const WILD: f64 = 9.0;
 
 /// Some rows, which have much the same place.
 #[derive(Clone, Copy)]
@@ -31,21 +34,26 @@ struct Cell {
     place: [f64; 2],
     rows: f64,
     covered: f64,
-    /// The same two counts for each lot.
-    lots: [[f32; 2]; LOTS],
+    /// For each lot: the same two counts, and the sum of the rows' *sizes*. A size is the root of a standardized error's
+    /// magnitude, which is nearly normal.
+    lots: [[f32; 3]; LOTS],
 }
 
 impl Cell {
     fn joined(self, other: &Self) -> Self {
-        let lots = std::array::from_fn(|lot| [0, 1].map(|nth| self.lots[lot][nth] + other.lots[lot][nth]));
+        let lots = std::array::from_fn(|lot| [0, 1, 2].map(|nth| self.lots[lot][nth] + other.lots[lot][nth]));
         Self { rows: self.rows + other.rows, covered: self.covered + other.covered, lots, ..self }
     }
 }
 
-/// The two counts of each lot that has rows in some `cells`.
-fn lots(cells: &[Cell]) -> Vec<[f64; 2]> {
-    let of_lot = |lot: usize| [0, 1].map(|nth| cells.iter().map(|it| f64::from(it.lots[lot][nth])).sum());
-    (0..LOTS).map(of_lot).filter(|it| it[0] > 0.0).collect()
+/// The three sums of one `lot` in some `cells`.
+fn sums(cells: &[Cell], lot: usize) -> [f64; 3] {
+    [0, 1, 2].map(|nth| cells.iter().map(|it| f64::from(it.lots[lot][nth])).sum())
+}
+
+/// Those of each lot that has rows there.
+fn lots(cells: &[Cell]) -> Vec<[f64; 3]> {
+    (0..LOTS).map(|lot| sums(cells, lot)).filter(|it| it[0] > 0.0).collect()
 }
 
 /// Counts by place how many rows their intervals cover. Its memory does not grow with the rows.
@@ -57,10 +65,10 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    /// `group` numbers the rows that were held out together, from 0.
-    pub fn add(&mut self, place: [f64; 2], group: Option<usize>, is_covered: bool) {
-        let mut lots = [[0.0; 2]; LOTS];
-        group.inspect(|group| lots[group % LOTS] = [1.0, f32::from(is_covered)]);
+    /// `group` numbers the rows that were held out together, from 0. `z` is the row's standardized error.
+    pub fn add(&mut self, place: [f64; 2], group: Option<usize>, is_covered: bool, z: f64) {
+        let (mut lots, size) = ([[0.0; 3]; LOTS], z.abs().min(WILD).sqrt() as f32);
+        group.inspect(|group| lots[group % LOTS] = [1.0, f32::from(is_covered), size]);
         self.count(Cell { place, rows: 1.0, covered: f64::from(is_covered), lots });
         while self.cells.len() > MOST_CELLS {
             let finest = FINEST * bounds(self.cells.values()).sides().into_iter().fold(0.0, f64::max);
@@ -76,14 +84,16 @@ impl Coverage {
 
     /// What to tell the user, if regions differ by more than chance, and by enough to matter to intervals of this `level`.
     pub fn warning(&self, level: f64) -> Option<String> {
-        let cells = Vec::from_iter(self.cells.values().copied());
-        let (groups, mut scratch) = (lots(&cells).len(), Vec::new());
+        let mut scratch = Vec::from_iter(self.cells.values().copied());
+        let groups = lots(&scratch).len();
         let at_size = |cuts: u32| {
-            scratch.clone_from(&cells);
+            scratch.clear();
+            scratch.extend(self.cells.values());
             let mut regions = halved(&mut scratch, cuts);
             let of_parts = surprise(&mut regions).filter(|&it| it > BEYOND_CHANCE)?;
+            let either = [surprise_among_groups(&regions), surprise_within_groups(&regions)];
             let of_groups =
-                if groups > 0 { surprise_among_groups(&regions).unwrap_or(0.0) } else { of_parts };
+                if groups > 0 { either.into_iter().flatten().fold(0.0, f64::max) } else { of_parts };
             regions.sort_by(|a, b| share(a).total_cmp(&share(b)));
             let (worst, best) = (regions.first()?, regions.last()?);
             (share(best) - share(worst) > MATTERS * (1.0 - level))
@@ -161,7 +171,7 @@ fn surprise(regions: &mut [&mut [Cell]]) -> Option<f64> {
         return None;
     }
     let degrees = [regions.len() - 1, parts - regions.len()].map(|count| count as f64);
-    Some(as_normal(between / degrees[0], within / degrees[1], overall, degrees))
+    Some(as_normal(between / degrees[0] / (within / degrees[1]).max(independent(overall)), degrees))
 }
 
 /// The same with chance judged by the groups. Nothing if a region has, in effect, fewer than two of them on average.
@@ -173,20 +183,47 @@ fn surprise_among_groups(regions: &[&mut [Cell]]) -> Option<f64> {
         let (count, own, lots) = (rows(region), share(region), lots(region));
         between += count * (own - overall).powi(2);
         // The variance of the region's share, by the jackknife over its groups. It counts by how many those are, in effect.
-        let moved = |&[rows, covered]: &[f64; 2]| (covered - own * rows).powi(2) / (count - rows).max(1.0);
+        let moved = |&[rows, covered, _]: &[f64; 3]| (covered - own * rows).powi(2) / (count - rows).max(1.0);
         let spare = count * count / lots.iter().map(|it| it[0] * it[0]).sum::<f64>() - 1.0;
         within += spare * lots.iter().map(moved).sum::<f64>();
         degrees += spare;
     }
     let count = regions.len() as f64;
-    (degrees >= count)
-        .then(|| as_normal(between / (count - 1.0), within / degrees, overall, [count - 1.0, degrees]))
+    let ratio = between / (count - 1.0) / (within / degrees).max(independent(overall));
+    (degrees >= count).then(|| as_normal(ratio, [count - 1.0, degrees]))
 }
 
-/// The ratio of two mean squares with these `degrees` of freedom, as a standard normal variable. `overall` is the coverage.
-fn as_normal(between: f64, within: f64, overall: f64, degrees: [f64; 2]) -> f64 {
-    // Parts that happen to agree better than independent rows would are no evidence.
-    let ratio = between / within.max(overall * (1.0 - overall));
+/// The two-way analysis of variance of the errors' sizes, over the lots that have rows in every region. Nothing if those are
+/// fewer than three. Coverage itself would tell little, since a few bad days may hold all the misses.
+fn surprise_within_groups(regions: &[&mut [Cell]]) -> Option<f64> {
+    let mean = |all: &[f64]| all.iter().sum::<f64>() / all.len() as f64;
+    let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
+    // How far each region's mean size lies above that of all regions.
+    let contrasts = |lot: usize| {
+        let size = |[rows, _, sizes]: [f64; 3]| (rows > 0.0).then(|| sizes / rows);
+        let sizes: Vec<f64> = regions.iter().map(|region| size(sums(region, lot))).collect::<Option<_>>()?;
+        let overall = mean(&sizes);
+        Some(Vec::from_iter(sizes.iter().map(|it| it - overall)))
+    };
+    let mut lots = Vec::from_iter((0..LOTS).filter_map(contrasts));
+    let count = Some(lots.len() as f64).filter(|&it| it >= 3.0)?;
+    let common = Vec::from_iter((0..regions.len()).map(|nth| lots.iter().map(|it| it[nth] / count).sum()));
+    lots.iter_mut().flat_map(|lot| lot.iter_mut().zip(&common)).for_each(|(own, common)| *own -= common);
+    let within = lots.iter().map(|it| dot(it, it)).sum::<f64>();
+    // Greenhouse and Geisser's degrees of freedom, since neighbouring regions move together.
+    let squares = lots.iter().flat_map(|a| lots.iter().map(|b| dot(a, b).powi(2))).sum::<f64>();
+    let (ratio, degrees) =
+        (count * (count - 1.0) * dot(&common, &common) / within, within * within / squares);
+    (squares > 0.0).then(|| as_normal(ratio, [degrees, degrees * (count - 1.0)]))
+}
+
+/// The variance of an independent row under this `coverage`. Parts that happen to agree better than such rows are no evidence.
+fn independent(coverage: f64) -> f64 {
+    coverage * (1.0 - coverage)
+}
+
+/// The ratio of two mean squares with these `degrees` of freedom, as a standard normal variable.
+fn as_normal(ratio: f64, degrees: [f64; 2]) -> f64 {
     // Paulson's approximation of the F distribution.
     let ([a, b], root) = (degrees.map(|count| 2.0 / (9.0 * count)), libm::cbrt(ratio));
     ((1.0 - b) * root - (1.0 - a)) / (a + b * root * root).sqrt()
@@ -199,13 +236,17 @@ mod tests {
 
     use super::*;
 
+    fn normal(random: &mut ChaCha8Rng) -> f64 {
+        (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0
+    }
+
     /// Each of so many `places` has so many rows, which are all covered or all missed, with a `chance` that depends on `x`.
     fn warning(seed: u64, [places, rows]: [usize; 2], chance: impl Fn(f64) -> f64) -> Option<String> {
         let (mut random, mut coverage) = (ChaCha8Rng::seed_from_u64(seed), Coverage::default());
         for _ in 0..places {
             let place: [f64; 2] = random.random();
             let is_covered = random.random_bool(chance(place[0]));
-            (0..rows).for_each(|_| coverage.add(place, None, is_covered));
+            (0..rows).for_each(|_| coverage.add(place, None, is_covered, 0.0));
         }
         assert!(coverage.cells.len() <= MOST_CELLS);
         coverage.warning(0.95)
@@ -218,13 +259,12 @@ mod tests {
         deviation: impl Fn(f64) -> f64,
     ) -> Option<String> {
         let (mut random, mut coverage) = (ChaCha8Rng::seed_from_u64(seed), Coverage::default());
-        let normal = |random: &mut ChaCha8Rng| (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
         let shared = Vec::from_iter((0..2_000).map(|_| normal(&mut random)));
         for row in 0..4_000 {
             let place: [f64; 2] = random.random();
             let (group, own) = (group(row, place), normal(&mut random));
             let error = deviation(place[0]) * (0.8 * shared[group] + 0.6 * own);
-            coverage.add(place, Some(group), error.abs() < 1.96);
+            coverage.add(place, Some(group), error.abs() < 1.96, error);
         }
         coverage.warning(0.95)
     }
@@ -245,6 +285,35 @@ mod tests {
         assert!(in_groups(0, |row, _| row % 30, uneven).is_some_and(|it| is_sure(&it)));
         assert!(in_groups(0, blocks(15), uneven).is_some_and(|it| is_sure(&it)));
         assert!(in_groups(0, blocks(3), uneven).is_some());
+    }
+
+    /// Of 1,600 rows on so many `days`. A day shares four fifths of the variance, of which it may have some as a `tilt` along `x`.
+    fn is_sure_by_day(seed: u64, days: usize, tilt: f64, deviations: [f64; 2]) -> bool {
+        let (mut random, mut coverage) = (ChaCha8Rng::seed_from_u64(seed), Coverage::default());
+        for day in 0..days {
+            let (level, slope) = (normal(&mut random), normal(&mut random));
+            for _ in 0..1_600 / days {
+                let place: [f64; 2] = random.random();
+                let angle = tilt * place[0];
+                let shared = level * libm::cos(angle) + slope * libm::sin(angle);
+                let error =
+                    deviations[usize::from(place[0] > 0.5)] * (0.894 * shared + 0.447 * normal(&mut random));
+                coverage.add(place, Some(day), error.abs() < 1.96, error);
+            }
+        }
+        coverage.warning(0.95).is_some_and(|it| it.contains("more than chance"))
+    }
+
+    #[test]
+    fn what_whole_days_share_neither_hides_a_difference_nor_makes_one() {
+        for (days, tilt) in
+            [3, 5, 10, 20, 80].into_iter().flat_map(|days| [0.0, 1.0, 3.0].map(|it| (days, it)))
+        {
+            let alarms = (0..200).filter(|&seed| is_sure_by_day(seed, days, tilt, [1.0; 2])).count();
+            assert!(alarms <= 1, "{alarms} with {days} days and a tilt of {tilt}");
+        }
+        let found = (0..100).filter(|&seed| is_sure_by_day(seed, 20, 0.0, [0.5, 1.5])).count();
+        assert!(found >= 95, "{found}");
     }
 
     #[test]

@@ -66,7 +66,7 @@ impl Asked {
                 return Err(invalid("the coordinates of a site must be numbers of at most 1e100"));
             }
             let group = self.held.then(|| group(self.width() - 3)).transpose()?;
-            coverage.add(place, group.map(|it| it as usize), is_covered);
+            coverage.add(place, group.map(|it| it as usize), is_covered, held.z());
         }
         Ok(())
     }

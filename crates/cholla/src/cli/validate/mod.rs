@@ -325,7 +325,7 @@ fn summarize(
             let group = folds.and_then(|folds| Some(folds.groups.as_ref()?[row]));
             tally
                 .covers(held)
-                .inspect(|&it| coverage.add([0, 1].map(|axis| coordinates[axis][row]), group, it));
+                .inspect(|&it| coverage.add([0, 1].map(|axis| coordinates[axis][row]), group, it, held.z()));
         }
         Ok::<_, Error>((tally.scores(), coverage))
     };
