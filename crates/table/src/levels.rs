@@ -119,6 +119,37 @@ impl Search {
         new.iter().map(|label| key(label).is_some_and(|it| keys.contains(&it))).collect()
     }
 
+    /// Whether each label and some level may be one fraction, of which single precision has rounded one. To round alike is
+    /// not enough, since Julian days do so by right.
+    fn in_single_precision(&self) -> Vec<bool> {
+        let fraction = |label: &str| label.parse::<f64>().ok().filter(|number| number.fract() != 0.0);
+        let single = |number: f64| (number as f32).to_bits();
+        let is_stored = |number: f64| f64::from(number as f32) == number;
+        // No other spelling of its single is shorter.
+        let is_short = |number: f64| (number as f32).to_string().parse() == Ok(number);
+        // A single never needs over nine digits, so one that has more was widened to a double.
+        let is_widened = |number: f64| is_stored(number) && format!("{number:.8e}").parse() != Ok(number);
+        let among = |levels: &dyn Fn(f64) -> bool| {
+            let (own, _) = self.all.split_at(self.levels);
+            HashSet::<u32>::from_iter(
+                own.iter().filter_map(|it| fraction(it)).filter(|&it| levels(it)).map(single),
+            )
+        };
+        let is_single = |number: f64| is_stored(number) || is_short(number);
+        let (all, singles, widened) = (among(&|_| true), among(&is_single), among(&is_widened));
+        let is_near = |number: f64| {
+            let rivals = if is_widened(number) {
+                &all
+            } else if is_single(number) {
+                &singles
+            } else {
+                &widened
+            };
+            rivals.contains(&single(number))
+        };
+        self.all[self.levels..].iter().map(|label| fraction(label).is_some_and(is_near)).collect()
+    }
+
     /// For each order of day and month that is possible, the place of each label's moment.
     fn by_moment(&self, options: &Options) -> Vec<Vec<Option<usize>>> {
         let under_one = |all: &Vec<Option<Moment>>| {
@@ -173,14 +204,7 @@ impl Levels {
             return vec![None; places.len()];
         }
         let search = Search::new(self, labels);
-        // Single precision keeps six digits, so longer numbers, such as Julian days, may share one by right.
-        let rounded = |label: &str| {
-            let number = label.parse::<f64>().ok().filter(|number| number.fract() != 0.0)?;
-            let (single, is_short) = (number as f32, format!("{number:.5e}").parse() == Ok(number));
-            let is_stored = f64::from(single) == number && format!("{single:.5e}").parse() == Ok(single);
-            (is_short || is_stored).then_some(single.to_bits())
-        };
-        let (values, singles) = (search.share(worth), search.share(rounded));
+        let (values, singles) = (search.share(worth), search.in_single_precision());
         let (spellings, moments) = (search.share(|it| Some(skeleton(key(it)))), search.by_moment(options));
         let near_miss = |(nth, place): (usize, &Option<usize>)| match place {
             Some(_) => None,
@@ -242,6 +266,12 @@ mod tests {
             ("001", "1", Some(NearMiss::Value)),
             ("true", "1", Some(NearMiss::Value)),
             ("0.1", "0.10000000149011612", Some(NearMiss::Value)),
+            ("1234.567", "1234.5670166015625", Some(NearMiss::Value)),
+            ("999999.125", "999999.1", Some(NearMiss::Value)),
+            ("51.12345504760742", "51.123456", Some(NearMiss::Value)),
+            ("51.123456", "51.12345504760742", Some(NearMiss::Value)),
+            ("51.123456", "51.123457", None),
+            ("2460000.25", "2460000.2916666665", None),
             ("2024-02-04", "04/02/2024", Some(NearMiss::Date)),
             ("2024-02-04", "05/02/2024", None),
             ("2460000.5", "2460000.5416666665", None),
