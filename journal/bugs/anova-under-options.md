@@ -21,6 +21,18 @@ The constants are chosen and then measured, not derived. A slope's coefficient o
 **Two gaps** were then found by the independent testing of this fix. With a column in both the mean and the scale, 11 of 60 flat datasets were rejected, since a scale had no part. So they were for one level of 78 rows among 24 of three, since each level counted in full.
 A scale now has the degrees of freedom of its regression where the term rests, and effects have no more than their information at a variance of zero gives. Those designs reject 1 and 0 of 60.
 
+**A third gap** was a lead of [the testing of format 24](../runs/testing-of-format-24.md#leads-of-the-last-testing). A term's contrasts pooled their degrees of freedom, as if its statistic were a ratio of sums. Over several tiny levels it is a sum of ratios, and one small variance inflates it.
+So a Wald test's p-value is now at least the tail of a sum of squared t variables, one for each principal contrast (`unpooled_tail`). `nugget_by` had the same mistake. Tests of one coefficient, and of two fits, are as they were.
+
+| Rows of the levels | In the mean and | Flat datasets | Rejected at 5% before | After |
+|---|---|---|---|---|
+| 91, 4, 5 | the scale | 400 | 45 | 20 |
+| 51, 40, 4, 5 | the scale | 400 | 50 | 14 |
+| 60, 30, 15, 6, 5, 4 | the scale | 200 | 42 | 7 |
+| 111, 4, 5 | `nugget_by` | 200 | 30 | 9 |
+
+The last two were drawn after the fix was written. An effect of three standard deviations in the two tiny levels was found in all of 200 datasets, before and after.
+
 **Cost.** One more fit for some summaries. Without a cluster, the field is taken to be weak.
 
-**Tests.** `fits/anova_finds_an_effect_of_a_slope_whose_surface_has_few_knots`, `fits/anova_takes_unequal_nuggets_for_a_plain_field_and_finds_a_trend`, `fits/anova_takes_an_estimated_scale_as_known`, `fits/anova_finds_an_effect_of_one_large_level_among_small_ones`, and the study `terms` in `test_calibration_of_options.py`.
+**Tests.** `fits/anova_finds_an_effect_of_a_slope_whose_surface_has_few_knots`, `fits/anova_takes_unequal_nuggets_for_a_plain_field_and_finds_a_trend`, `fits/anova_takes_an_estimated_scale_as_known`, `fits/anova_finds_an_effect_of_one_large_level_among_small_ones`, `fits/anova_pools_the_variances_of_several_tiny_levels`, and the study `terms` in `test_calibration_of_options.py`.

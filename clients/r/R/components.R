@@ -4,6 +4,9 @@
 
 # A spline's values are alike over so many of its cells.
 CELLS_A_PATCH <- (20 / 11)^2
+# A t variable with more degrees of freedom than this counts as normal in a sum, which is convolved in so many steps.
+AMPLE_DF <- 50
+SUM_STEPS <- 1024
 
 # Satterthwaite's, if a `share` of an error's variance has `df` degrees of freedom, and the rest has those `left`.
 blended <- function(share, df, left) 1 / (share^2 / df + (1 - share^2) / left)
@@ -13,8 +16,7 @@ components_df <- function(fit, others, left) {
   slopes <- fit$spatial[["slopes"]]
   slopes <- slopes[is_estimated(fit, sub("variance1$", "variance", sprintf("slope_variance%d", seq_along(slopes))))]
   has_kinds <- "nugget2" %in% names(fit$parameters)
-  scale <- fit$spatial[["spread"]]$columns
-  scale <- scale[is_estimated(fit, sprintf("scale_%s", scale))]
+  scale <- estimated_scale(fit)
   if (!length(c(slopes, scale)) && !has_kinds && !is_estimated(fit, "effect_variance")) return(left)
   root <- 1 / sqrt(row_variances(fit))
   design <- root * stats::model.matrix(fit)
@@ -30,6 +32,44 @@ components_df <- function(fit, others, left) {
     if (length(scale)) scale_part(fit, weighted_spans(fit, others, root * row_scales(fit)), scale)
   )
   min(left, blended(parts[1, ], pmax(parts[2, ], 1), left))
+}
+
+estimated_scale <- function(fit) {
+  columns <- fit$spatial[["spread"]]$columns
+  columns[is_estimated(fit, sprintf("scale_%s", columns))]
+}
+
+# Those degrees of freedom are pooled over a term's contrasts. But if these rest on different kinds or ends of a scale,
+# Wald's `statistic` is a sum of ratios, and one variance that is too small is enough to inflate it. This is its tail.
+unpooled_tail <- function(fit, others, statistic) {
+  scale <- estimated_scale(fit)
+  has_kinds <- "nugget2" %in% names(fit$parameters)
+  if (!length(scale) && !has_kinds || length(fit$coefficients) - ncol(others) < 2) return(0)
+  tail_with <- function(root) {
+    spans <- weighted_spans(fit, others, root)
+    loadings <- cbind(if (length(scale)) scale_loadings(fit, spans, scale), if (has_kinds) kinds_loadings(fit, spans))
+    square <- function(loading) crossprod(crossprod(spans$tested, loading * spans$tested))
+    if (!length(loadings) || !ncol(spans$tested)) return(0)
+    spread <- Reduce(`+`, lapply(asplit(loadings, 2), function(it) square(c(it))))
+    tail_of_sum(statistic, 1 / pmin(abs(eigen(spread, symmetric = TRUE, only.values = TRUE)$values), 1))
+  }
+  root <- 1 / sqrt(row_variances(fit))
+  max(tail_with(root), if (length(scale)) tail_with(root * row_scales(fit)))
+}
+
+# The chance that the squares of independent t variables with these degrees of freedom add up to more than `statistic`.
+# It is 0 if all have ample ones, since pooling them then does no harm.
+tail_of_sum <- function(statistic, dfs) {
+  is_ample <- dfs > AMPLE_DF
+  if (all(is_ample)) return(0)
+  ends <- seq(0, statistic, length.out = SUM_STEPS + 1)
+  tail <- stats::pchisq(ends, sum(is_ample), lower.tail = FALSE)
+  for (df in dfs[!is_ample]) {
+    own <- stats::pf(ends, 1, df, lower.tail = FALSE)
+    at_middles <- c(double(SUM_STEPS), (tail[-1] + tail[-length(tail)]) / 2)
+    tail <- own + utils::tail(c(stats::filter(at_middles, -diff(own), sides = 1)), SUM_STEPS + 1)
+  }
+  tail[SUM_STEPS + 1]
 }
 
 # With each row times its `root`: the columns of `others`, and orthonormal bases of the mean and of what it adds.
@@ -86,18 +126,30 @@ knots_part <- function(fit, spans, column) {
   c(if (is_tested) 1 else mean(along_cells(spans$tested, cell, column)), df)
 }
 
-kinds_parts <- function(fit, spans) {
-  kind <- row_kinds(fit)
-  sums <- rowsum(cbind(rowMeans(spans$tested^2), row_weights(fit), rowSums(spans$all^2)), kind)
-  is_free <- is_estimated(fit, sub("nugget1$", "nugget", paste0("nugget", rownames(sums))))
-  rbind(pmin(sums[, 1], 1), spare_df(fit, sums[, 2], sums[, 3]))[, is_free, drop = FALSE]
+# A column for each kind whose nugget is estimated, which marks its rows.
+free_kinds <- function(fit) {
+  kinds <- sort(unique(row_kinds(fit)))
+  outer(row_kinds(fit), kinds[is_estimated(fit, sub("nugget1$", "nugget", paste0("nugget", kinds)))], "==")
 }
 
+kinds_parts <- function(fit, spans) {
+  sums <- crossprod(free_kinds(fit), cbind(rowMeans(spans$tested^2), row_weights(fit), rowSums(spans$all^2)))
+  rbind(pmin(sums[, 1], 1), spare_df(fit, sums[, 2], sums[, 3]))
+}
+
+# As `scale_loadings`.
+kinds_loadings <- function(fit, spans) sweep(free_kinds(fit), 2, sqrt(pmax(kinds_parts(fit, spans)[2, ], 1)), "/")
+
 # The logarithm of an error's variance is the rows' own, averaged by their shares in it. Those are a regression on the
-# scale's `columns`, in which a row counts by what the mean leaves of it.
-scale_part <- function(fit, spans, columns) {
+# scale's `columns`, in which a row counts by what the mean leaves of it. A column of the result says how far one
+# independent error of that regression moves each row's.
+scale_loadings <- function(fit, spans, columns) {
   terms <- cbind(1, scale(do.call(cbind, as.list(fit$spatial$columns)[columns])))
   weights <- row_weights(fit) * pmax(1 - rowSums(spans$all^2), 1e-4)^(2 - fit$reml)
   root <- sqrt(pmax(weights, 1e-12))
-  c(1, 1 / sum(qr.fitted(qr(root * terms), rowMeans(spans$tested^2) / root)^2))
+  contrasts_beyond(terms[, 0], root * terms) / root
+}
+
+scale_part <- function(fit, spans, columns) {
+  c(1, 1 / sum(crossprod(scale_loadings(fit, spans, columns), rowMeans(spans$tested^2))^2))
 }

@@ -118,7 +118,8 @@ tail_against <- function(against, statistic, df, second) {
 wald_tail <- function(fit, at, statistic, ...) {
   if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
   others <- stats::model.matrix(fit)[, !at, drop = FALSE]
-  tail_against(reference_of_test(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
+  tail <- tail_against(reference_of_test(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
+  if (is.character(tail)) tail else max(tail, unpooled_tail(fit, others, statistic))
 }
 
 # For the interval of one coefficient, in its standard errors.
