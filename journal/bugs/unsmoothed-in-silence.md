@@ -16,3 +16,20 @@ For the last, a key from the program and the data would give all those models on
 And no worker could tell when to end that fit's loan. To smooth across fits would break the promise that a new fit's answer depends on nothing else. The manual says to send the model to the workers.
 
 **Cost.** None beyond that of the design.
+
+## Why separate models stay apart
+
+With five workers and five points, each fit sees one point, so none can tell that a difference is being taken. A fix must change the *first* answer of every fit that a worker makes. That answer either depends on other fits or does not.
+
+If it does, its bits depend on other workers' timing, which breaks the promise that the same points give the same bits. Two independent searches from one start send just the points that one search's workers do, so no rule tells them apart.
+
+If it does not, all such answers must lie on one smooth function, to about 1e-9. Two ways were tried, with a new model for each point and steps of 1e-8. Errors are in standard deviations of the score, and the case allows 0.01. Times are seconds a point with its upload, from one run on two crowded cores.
+
+| Answer | 1,500 sites | 4,000 | 8,000 |
+|---|---|---|---|
+| As now | 18, in 0.21 | 24, in 0.38 | 6.7, in 1.2 |
+| The nearest point of a lattice with steps of 1e-5, moved by its gradient | 0.022, in 0.44 | 0.024, in 1.2 | not run |
+| `precision="double"` | 7e-5, in 0.19 | 1e-5, in 0.66 | 2e-4, in 3.3 |
+
+The lattice takes a gradient for every point, and still jumps between its cells. And it needs the same bits whatever came before, so a fit could learn nothing: at 25,000 sites, a point's answer as a fit's first and as its second differ by 1.6e-7, which is 16 in a slope.
+Double precision works, but takes the whole factor, so it is out of reach for large data. As a default for small models in workers it would pass the case, leave the bug for all others, and give a pool other bits than a loop. So the manual offers it, and the bug stays open.
