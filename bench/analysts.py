@@ -39,8 +39,6 @@ POPULARITY = [0, 1, 2, 3, 4, 0, 0, 1, 2, 3, 4, 0]
 # The box that an analyst would search, as factors of the true parameters, and how far (in logs) a first guess may be off.
 LIMITS = {"variance": (0.01, 100), "range": (0.01, 100), "smoothness": (0.2, 6), "nugget": (0.002, 200)}
 SCATTER = {"variance": 0.7, "range": 0.7, "smoothness": 0.3, "nugget": 0.7}
-# With --traces. A trace costs its gang a little, and a node keeps only its last sixteen.
-TRACED_ONE_IN = 7
 
 
 @dataclasses.dataclass(frozen=True)
@@ -100,6 +98,7 @@ class Analyst:
         self.client, self.dataset = dataset.cluster.client(), dataset
         self.batch, self.points, self.drain = options.batch, options.points, options.drain
         self.rng, self.is_traced = random.Random(seed), options.traces is not None
+        self.traced_one_in = options.traced_one_in
         self.settings = {} if options.width is None else {"nodes": options.width}
         self.outcomes, self.fit_seconds = [], []
 
@@ -117,7 +116,7 @@ class Analyst:
         def submit(search, point):
             if point:
                 submitted = time.monotonic()
-                is_traced = self.is_traced and len(self.outcomes) % TRACED_ONE_IN == TRACED_ONE_IN - 1
+                is_traced = self.is_traced and len(self.outcomes) % self.traced_one_in == self.traced_one_in - 1
                 seq = self.client.submit(fit, dict(zip(LIMITS, point)), **self.settings, trace=is_traced)
                 flying.append((search, point, seq, submitted, is_traced))
 
@@ -244,6 +243,7 @@ def summarize(analysts, window):
         "cases": {case: summarize_some([o for o in waited if o.dataset.case == case], window) for case in cases},
         "per_analyst": [sum(map(window.counts, analyst.outcomes)) for analyst in analysts],
         "finished_fit_seconds": sorted(s for analyst in analysts for s in analyst.fit_seconds),
+        "first_paths": [first_path(analyst) for analyst in analysts if analyst.outcomes],
         "parcels": window.parcels and window.parcels / len(counted),
         "refusals": dict(collections.Counter(harness.ending(o.evaluation) for o in waited if not is_saved(o.evaluation))),
         "resent": [resend for analyst in analysts for resend in analyst.client.resends],
@@ -255,6 +255,19 @@ def summarize(analysts, window):
         "peak_receive_bytes": max(report["peak_receive_bytes"] for report in reports),
         "reports": [[o.evaluation.get("report") for o in analyst.outcomes] for analyst in analysts],
         "waits": [(o.dataset.case, o.ended - window.opened, o.ended - o.submitted) for o in waited],
+    }
+
+
+def first_path(analyst):
+    """The points of its first fit, which are the same for any two programs. The path is whole unless --seconds cut it short."""
+    path = [o for o in analyst.outcomes if o.fit == analyst.outcomes[0].fit]
+    reports = [o.evaluation["report"] for o in path if is_saved(o.evaluation)]
+    return {
+        "case": analyst.dataset.case,
+        "points": len(path),
+        "seconds": path[-1].ended - path[0].submitted,
+        "first_wait": path[0].ended - path[0].submitted,
+        "tasks": sum(report["core_seconds"]["tasks"] for report in reports),
     }
 
 
@@ -290,6 +303,9 @@ def show(f):
         waits = "".join(f"{it[f'{kind}_seconds']:7.2f}" for kind in ("mean", "median", "p99"))
         moved, split = sum(it["bytes_moved"].values()) / 1e6, (f"{seconds:9.2f}" for seconds in it["core_seconds"].values())
         print(f"{case:7}{it['evaluations_per_hour']:8.0f}{waits}{it['median_gang']:7g}{moved:7.0f}", *split)
+    print(f"{'first path':10}{'points':>7}{'seconds':>9}{'its first point':>17}{'core-seconds of tasks':>23}")
+    for it in f["first_paths"]:
+        print(f"{it['case']:10}{it['points']:7}{it['seconds']:9.1f}{it['first_wait']:17.1f}{it['tasks']:23.0f}")
     gaps = f["gaps_to_double"]
     worst = f"worst gap {max(gaps):.1e}" if gaps else "none compared"
     rows = {
@@ -298,6 +314,7 @@ def show(f):
         "second attempts": f"{f['second_attempt_share']:.1%}, for {f['retries'] or 'nothing'}; {f['survived_a_loss']} survived a loss",
         "parcels": "not counted" if f["parcels"] is None else f"{f['parcels']:.0f} an evaluation",
         "tasks": f"{f['core_seconds']['tasks'] / sum(f['core_seconds'].values()):.0%} of the gangs' core time; {f['idle_fraction']:.0%} of the cluster is idle",
+        "first paths": f"{sum(3600 * it['points'] / it['seconds'] for it in f['first_paths']):.0f} evaluations/hour, each analyst at the pace of its own",
         "between points": f"{f['gap_seconds']:.3f} s of a wait are outside its run",
         "peak memory": f"{f['peak_rss_bytes'] / 1e6:.0f} MB on one node",
         "throughput": f"{f['evaluations_per_hour']:.0f} evaluations/hour",
@@ -320,6 +337,7 @@ def parse_arguments():
     parser.add_argument("--own-tokens", action=argparse.BooleanOptionalAction, default=True, help="and a mirror image of the dataset, so that analysts share only the nodes")
     parser.add_argument("--width", type=int, metavar="NODES", help="of every gang (default: the cluster's choice)")
     parser.add_argument("--traces", type=Path, metavar="FOLDER", help="keeps some evaluations' traces, for phases.py")
+    parser.add_argument("--traced-one-in", type=int, default=7, metavar="POINTS", help="a trace costs its gang a little, and a node keeps only its last sixteen")
     parser.add_argument("--against", type=Path, metavar="FILE", help="the --json of another program, with the same seed")
     parser.add_argument("--verify", type=int, default=0, help="answers to hold against all double")
     parser.add_argument("--kill-at", type=float, metavar="SECONDS", help="kill a node in the window")
