@@ -18,7 +18,7 @@ with_spelling_of <- function(formulas, data, given, learnt = NULL) {
     # A frame's text has not been given the spelling of its first row yet.
     merged <- read_labels(data.frame(label = open), "label", "ignore")
     merged <- ifelse(is.na(merged), open, merged)
-    data[[name]] <- respelt(data[[name]], open, merged)
+    data[[name]] <- relabelled(data[[name]], open, merged)
     labels <- as.character(data[[name]])
     written <- read_labels(given, name, "keep", of_new_sites = !is.null(learnt))
     candidates <- candidates_of(unique(merged), labels, written, own, names(data))
@@ -30,7 +30,7 @@ with_spelling_of <- function(formulas, data, given, learnt = NULL) {
       choice_among(spellings, label, used[union(rows, others), , drop = FALSE], name, own)
     }
     chosen <- unlist(Map(choose, names(candidates), candidates, places))
-    data[[name]] <- respelt(data[[name]], names(candidates), chosen)
+    data[[name]] <- relabelled(data[[name]], names(candidates), chosen)
   }
   data
 }
@@ -48,7 +48,7 @@ read_labels <- function(data, name, spelling, ...) {
   read_columns(data, wanted, ..., finish = function(column, ...) as.character(column))[[name]]
 }
 
-respelt <- function(column, old, new) {
+relabelled <- function(column, old, new) {
   labels <- if (is.factor(column)) levels(column) else as.character(column)
   places <- match(labels, old)
   labels[!is.na(places)] <- new[stats::na.omit(places)]
@@ -90,7 +90,7 @@ own_strings <- function(it) {
 choice_among <- function(spellings, label, rows, name, expressions) {
   is_own <- as.character(rows[[name]]) == label
   values <- function(spelling) {
-    rows[[name]] <- respelt(rows[[name]], label, spelling)
+    rows[[name]] <- relabelled(rows[[name]], label, spelling)
     lapply(expressions, function(it) own_cells(value_of(it$call, list(data = rows, env = it$env)), is_own))
   }
   of_stranger <- values(STRANGER)
