@@ -1,5 +1,7 @@
 //! Measures of how far apart two points of a fit are. They decide how much one evaluation can learn from another.
 
+use std::sync::{Mutex, PoisonError};
+
 use covariance::{Model, Role};
 use method::fourth_difference;
 
@@ -53,14 +55,21 @@ const LEVELS: [f64; 3] = [1.0, 0.7, 0.4];
 /// What gives the ratio of signal to noise on one dataset: the variance of the field's details over that of their noise.
 pub(super) struct Signal<'a> {
     /// Some spacings of the finest smooth variables.
-    pub grains: &'a [f64],
+    grains: &'a [f64],
     /// The nugget at some point.
-    pub nugget: f64,
+    nugget: f64,
     /// The usual noise of a site there. Known noise makes it more than the nugget, and repeated rows less.
-    pub noise: f64,
+    noise: f64,
+    /// The covariances that it has worked out, each with its distance and its model. Every one takes a quadrature, a dozen measures
+    /// ask for the same few, and the fit's gang waits meanwhile.
+    known: Mutex<Vec<(f64, Model, f64)>>,
 }
 
-impl Signal<'_> {
+impl<'a> Signal<'a> {
+    pub const fn new(grains: &'a [f64], nugget: f64, noise: f64) -> Self {
+        Self { grains, nugget, noise, known: Mutex::new(Vec::new()) }
+    }
+
     /// The largest change in the ratio's logarithm, where that matters to a basis.
     pub fn change(&self, from: &Model, to: &Model) -> f64 {
         let clamped = |logarithm: f64| logarithm.clamp(SENSITIVE[0], SENSITIVE[1]);
@@ -85,16 +94,23 @@ impl Signal<'_> {
         places.map(at).fold(0.0, f64::max)
     }
 
-    fn logarithm(&self, model: &Model, grain: f64, level: i32) -> f64 {
-        let of_field = |field: Model, apart: f64| {
+    fn covariance(&self, model: &Model, apart: f64) -> f64 {
+        let mut known = self.known.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(&(.., covariance)) = known.iter().find(|it| it.0 == apart && it.1 == *model) {
+            return covariance;
+        }
+        let of_field = |field: Model| {
             field.variance() * field.family().correlation(field.shape(), (apart / field.range()).powi(2))
         };
         // A family need not be defined at distance zero.
-        let covariance = |apart| match apart > 0.0 {
-            true => model.fields().map(|field| of_field(field, apart)).sum(),
-            false => model.sill(),
-        };
-        let detail = fourth_difference(covariance, libm::scalbn(grain, level)).abs();
+        let covariance = if apart > 0.0 { model.fields().map(of_field).sum() } else { model.sill() };
+        known.push((apart, *model, covariance));
+        covariance
+    }
+
+    fn logarithm(&self, model: &Model, grain: f64, level: i32) -> f64 {
+        let detail =
+            fourth_difference(|apart| self.covariance(model, apart), libm::scalbn(grain, level)).abs();
         let noise = match self.noise < self.nugget {
             true => self.noise / self.nugget * model.nugget(),
             false => self.noise - self.nugget + model.nugget(),
@@ -110,10 +126,8 @@ mod tests {
     use super::*;
 
     fn doublings(nugget: f64, known: f64, name: &str, value: f64) -> f64 {
-        let (from, signal) = (
-            Model::matern(1.0, 1.0, 0.75, nugget),
-            Signal { grains: &[1e-3], nugget, noise: nugget + known },
-        );
+        let (from, signal) =
+            (Model::matern(1.0, 1.0, 0.75, nugget), Signal::new(&[1e-3], nugget, nugget + known));
         signal.change(&from, &from.with(name, value)) / 2_f64.ln()
     }
 
@@ -128,8 +142,7 @@ mod tests {
 
     #[test]
     fn a_rise_counts_however_faint_the_signal() {
-        let (faint, signal) =
-            (Model::matern(1.0, 1.0, 1.5, 1.0), Signal { grains: &[1e-3], nugget: 1.0, noise: 1.0 });
+        let (faint, signal) = (Model::matern(1.0, 1.0, 1.5, 1.0), Signal::new(&[1e-3], 1.0, 1.0));
         let less_faint = faint.with("variance", 2.0);
         assert!((signal.rise(&faint, &less_faint) - 2_f64.ln()).abs() < 1e-6);
         assert_eq!([signal.rise(&less_faint, &faint), signal.change(&faint, &less_faint)], [0.0; 2]);
