@@ -19,6 +19,8 @@ const MEASURED: Model = |width| [1.75 * (42.0 / width).powf(0.7), 1.65 * (width 
 
 #[derive(Default)]
 struct Analyst {
+    /// The earlier fit whose owner and dataset it has.
+    follows: Option<FitId>,
     /// The tick at which it submits its next point.
     asks_at: u64,
     answers: u64,
@@ -136,8 +138,9 @@ impl World {
             let job =
                 Job { has_started: analyst.started.is_some(), ..Job::new((fit, analyst.answers), demand) };
             let (submitted, want) = (analyst.answers + 1, job.want());
+            let owner = analyst.follows.unwrap_or(fit);
             let mut queue =
-                Queue { fit, owner: fit, dataset: fit, submitted, unfinished: 1, want, ..Queue::default() };
+                Queue { fit, owner, dataset: owner, submitted, unfinished: 1, want, ..Queue::default() };
             if let Some((run, started, _)) = analyst.run {
                 let age = (self.tick - started) * 1_000 / TICKS_A_SECOND;
                 queue.running.push(Running { job, run, width: analyst.gang.len(), age });
@@ -272,6 +275,17 @@ fn an_analyst_who_pauses_comes_back_to_the_same_places() {
     let gang = analyst.gang.clone();
     world.run(10);
     assert_eq!(world.analysts[&5].gang, gang);
+}
+
+#[test]
+fn an_analysts_next_fit_begins_in_the_places_of_the_last() {
+    let mut world = World::steady();
+    let last = world.analysts.get_mut(&5).unwrap();
+    (last.run, last.asks_at) = (None, u64::MAX);
+    let gang = last.gang.clone();
+    world.analysts.insert(12, Analyst { follows: Some(5), asks_at: world.tick + 1, ..Analyst::default() });
+    world.run(1);
+    assert_eq!(world.analysts[&12].gang, gang);
 }
 
 /// Whatever the forecast says, and whether a wide gang is far better or far worse than it was measured to be.
