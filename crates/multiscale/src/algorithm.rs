@@ -95,8 +95,11 @@ impl Algorithm for ByWavelets {
             let all = before(gang.nodes);
             crate::Kept::of(problem, shape(job).levels).move_to(before(place) / all..before(place + 1) / all);
         }
-        let factor = Multiscale::new(problem, setup, shape(job), budget);
-        Arc::new(factor.shared_out(gang.shares).with_remedies(job).with_product(problem, job))
+        let factor = Multiscale::new(problem, setup, shape(job), budget).shared_out(gang.shares);
+        if let Some((stored, place)) = problem.stored().zip(factor.setup.place).filter(|_| gang.nodes > 1) {
+            stored.form.read_ahead(&crate::reach::chunks(&factor.basis, &factor.shape, place));
+        }
+        Arc::new(factor.with_remedies(job).with_product(problem, job))
     }
 
     fn most_tightening(&self, sites: usize, _: f64) -> f64 {

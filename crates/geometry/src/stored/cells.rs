@@ -247,6 +247,19 @@ impl Form {
         grains.into_iter().enumerate().map(of_level).map(Arc::new).collect()
     }
 
+    /// Fetches some `chunks` and their cells side by side. A task that met them one by one would wait for each in turn.
+    pub fn read_ahead(&self, chunks: &[usize]) {
+        let each = self.piece / CHUNK;
+        let places = || chunks.iter().map(|chunk| (self.nth_piece(chunk / each), chunk % each));
+        if self.store.fetch_ahead(places()) {
+            let seers = self.survey(Upper).seers;
+            let cells = |((piece, nth), level): ((Piece, usize), usize)| {
+                (Lower(piece, seers[piece.nth].clone()), nth * LOWER + level)
+            };
+            self.store.fetch_ahead(places().cartesian_product(0..LOWER).map(cells));
+        }
+    }
+
     /// The [grain](Cells::grain) of each whole block of the finest level, in a run of whole chunks.
     pub fn finest_grains(&self, sites: Range<usize>) -> Vec<f64> {
         grains_of(sixteenths(&self.points(sites), 0, self.placing().shell))
