@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use covariance::simulate::Case;
-use geometry::stored::Form;
+use geometry::stored::{CHUNK, Form};
 use geometry::{Hierarchy, Level, Marks};
 use likelihood::Request;
 use rand::{Rng, SeedableRng};
@@ -77,4 +77,25 @@ fn no_member_holds_much_more_than_its_share_while_the_sites_are_ordered() {
     members.open(&attempt).unwrap();
     let held = Vec::from_iter(members.stores().iter().map(|store| store.most_rows()));
     assert!(held.iter().all(|rows| (10_000..25_000).contains(rows)), "{held:?}");
+}
+
+#[test]
+fn chunks_that_were_read_ahead_and_their_cells_need_no_further_question() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let row = |_| format!("{},{},1\n", rng.random::<f32>(), rng.random::<f32>());
+    let csv = format!("x,y,value\n{}", String::from_iter((0..12 * CHUNK).map(row)));
+    let members = Members::new(&csv, &multiscale(far_field(Case::Medium.model()), 4, 64), [3, 1]);
+    let form = Form::open(&members.stores()[0]).unwrap();
+    let levels = Vec::from_iter(form.cells().into_iter().map(|cells| Level::new(cells, -1.0)));
+    let questions_for = |chunk: usize| {
+        let before = members.asked.load(Relaxed);
+        form.chunk(chunk);
+        for (nth, level) in levels.iter().enumerate() {
+            let cell = chunk * CHUNK / Hierarchy::sites_in_cell(nth);
+            assert!(level.neighbours(cell..cell + 1).count() > 0);
+        }
+        members.asked.load(Relaxed) - before
+    };
+    form.read_ahead(&[1, 6, 11]);
+    assert_eq!([1, 6, 11, 9].map(questions_for), [0, 0, 0, 3]);
 }
