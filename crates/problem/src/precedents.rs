@@ -40,6 +40,28 @@ pub struct Combination {
     pub rounding: f64,
 }
 
+impl Combination {
+    /// The sum of the coefficients' sizes. The precedents' errors count this many times.
+    pub fn magnification(&self) -> f64 {
+        self.coefficients.iter().map(|it| it.abs()).sum()
+    }
+}
+
+/// For the log.
+impl fmt::Display for Combination {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self.sets_the_last {
+            true => write!(formatter, "sets number {}", self.precedents.len()),
+            false => write!(
+                formatter,
+                "served by {}, magnified {:.1}",
+                self.precedents.len(),
+                self.magnification()
+            ),
+        }
+    }
+}
+
 /// What is kept of one precedent for one *part* of the matrix, or else the index of that part. Only the method can read it.
 #[derive(PartialEq)]
 pub struct Sheet {

@@ -1,0 +1,64 @@
+//! The spectral density of a Matérn correlation, as a function of the squared frequency `x`.
+//!
+//! In `d` dimensions, its integral against `x^(d/2 - 1)` is 1.
+
+use std::f64::consts::PI;
+
+/// The length of a [series](Density::add_series).
+pub(super) const TERMS: usize = 40;
+/// No density, and no sum of the sizes of a series' terms, is off by more than this many roundoffs of itself (Lemma 74).
+pub(super) const ROUNDINGS: f64 = 512.0;
+
+pub(super) struct Density {
+    pub squared_range: f64,
+    smoothness: f64,
+    is_in_space: bool,
+    /// Its value at zero, for a range of 1.
+    height: f64,
+    /// The ratio of each binomial coefficient of its power to the one before.
+    ratios: [f64; TERMS],
+}
+
+impl Density {
+    /// In two dimensions or in three.
+    pub fn new(range: f64, smoothness: f64, dimension: usize) -> Self {
+        let (is_in_space, power) = (dimension == 3, smoothness + dimension as f64 / 2.0);
+        let in_space = || libm::tgamma(power) / libm::tgamma(smoothness) * (2.0 / PI.sqrt());
+        let ratios = std::array::from_fn(|k| -(power + k as f64) / (k + 1) as f64);
+        let height = if is_in_space { in_space() } else { smoothness };
+        Self { squared_range: range * range, smoothness, is_in_space, height, ratios }
+    }
+
+    /// It falls with this power of `x`.
+    pub fn power(&self) -> f64 {
+        -self.ratios[0]
+    }
+
+    pub fn at(&self, x: f64) -> f64 {
+        let base = 1.0 + self.squared_range * x;
+        let share = self.squared_range / base;
+        self.height * libm::pow(base, -self.smoothness) * share * self.root(share)
+    }
+
+    /// `x^(d/2 - 1)`.
+    pub fn root(&self, x: f64) -> f64 {
+        if self.is_in_space { x.sqrt() } else { 1.0 }
+    }
+
+    /// A bound on its integral from `x` on.
+    pub fn beyond(&self, x: f64) -> f64 {
+        self.height / self.smoothness * libm::pow(self.squared_range * x, -self.smoothness)
+    }
+
+    /// Adds `factor` times its series in `y` at `middle + half * y`. Returns a bound on the error of that for `|y| <= 1`, from the terms
+    /// that are left out and from rounding. It must have `half * squared_range` below a fifth of `1 + middle * squared_range`.
+    pub fn add_series(&self, factor: f64, [middle, half]: [f64; 2], sums: &mut [f64; TERMS]) -> f64 {
+        let step = self.squared_range * half / (1.0 + self.squared_range * middle);
+        let (mut term, mut sizes) = (factor * self.at(middle), 0.0);
+        for (sum, ratio) in sums.iter_mut().zip(self.ratios) {
+            (*sum, sizes, term) = (*sum + term, sizes + term.abs(), term * (ratio * step));
+        }
+        // Each further term is less than half of the one before.
+        2.0 * term.abs() + ROUNDINGS * crate::ROUNDOFF * sizes
+    }
+}
