@@ -3,11 +3,14 @@
 //! In `d` dimensions, its integral against `x^(d/2 - 1)` is 1.
 
 use std::f64::consts::PI;
+use std::ops::RangeInclusive;
 
 /// The length of a [series](Density::add_series).
 pub(super) const TERMS: usize = 40;
-/// No density, and no sum of the sizes of a series' terms, is off by more than this many roundoffs of itself (Lemma 74).
-pub(super) const ROUNDINGS: f64 = 512.0;
+/// Rounding, and the terms that are left out, move a series by at most this many roundoffs of the sum of its terms' sizes (Lemma 74).
+const ROUNDINGS: f64 = 512.0;
+/// That count holds for these.
+pub(super) const SMOOTHNESSES: RangeInclusive<f64> = 1e-3..=10.0;
 
 pub(super) struct Density {
     pub squared_range: f64,
@@ -50,15 +53,14 @@ impl Density {
         self.height / self.smoothness * libm::pow(self.squared_range * x, -self.smoothness)
     }
 
-    /// Adds `factor` times its series in `y` at `middle + half * y`. Returns a bound on the error of that for `|y| <= 1`, from the terms
-    /// that are left out and from rounding. It must have `half * squared_range` below a fifth of `1 + middle * squared_range`.
+    /// Adds `factor` times its series in `y` at `middle + half * y`. Returns a bound on the error of that for `|y| <= 1`. The `half` must
+    /// be at most a fifth of `middle + 1 / squared_range`.
     pub fn add_series(&self, factor: f64, [middle, half]: [f64; 2], sums: &mut [f64; TERMS]) -> f64 {
         let step = self.squared_range * half / (1.0 + self.squared_range * middle);
         let (mut term, mut sizes) = (factor * self.at(middle), 0.0);
         for (sum, ratio) in sums.iter_mut().zip(self.ratios) {
             (*sum, sizes, term) = (*sum + term, sizes + term.abs(), term * (ratio * step));
         }
-        // Each further term is less than half of the one before.
-        2.0 * term.abs() + ROUNDINGS * crate::ROUNDOFF * sizes
+        ROUNDINGS * crate::ROUNDOFF * sizes
     }
 }

@@ -13,7 +13,7 @@ mod tests;
 
 use covariance::Model;
 
-use self::density::{Density, TERMS};
+use self::density::{Density, SMOOTHNESSES, TERMS};
 pub use self::region::Region;
 use super::{MOST_STRETCH, ORTHOGONALITY, ROUNDOFF};
 
@@ -39,11 +39,15 @@ pub struct Field {
 }
 
 impl Field {
-    /// Returns `None` if the model is any other, or has next to no nugget.
+    /// Returns `None` if the model is any other, or has next to no nugget or smoothness.
     pub fn of(model: &Model) -> Option<Self> {
         let &[sill, range, smoothness, nugget] = model.values() else { return None };
         let is_plain = *model == Model::matern(sill, range, smoothness, nugget);
-        (is_plain && is_moderate(nugget / sill)).then_some(Self { range, smoothness, nugget: nugget / sill })
+        (is_plain && is_moderate(nugget / sill) && SMOOTHNESSES.contains(&smoothness)).then_some(Self {
+            range,
+            smoothness,
+            nugget: nugget / sill,
+        })
     }
 
     fn density(&self, unit: f64, region: &Region) -> Density {
