@@ -72,8 +72,10 @@ pub(super) fn add_to(
     graph.add(branch::Branches(context.clone()));
     graph.add(branch::Halos::new(context.clone()));
     graph.add(patch::Patches(context.clone()));
-    graph.add(band::Band(context.clone()));
-    graph.add(band::Bands::new(context.clone()));
+    if context.makes_pairs() {
+        graph.add(band::Band(context.clone()));
+        graph.add(band::Bands::new(context.clone()));
+    }
     graph.add(matrix.clone());
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     let of_pass = add_pass(graph, context, operator);
@@ -108,6 +110,12 @@ pub(super) fn add_to(
         .chain([Class::CoarseInverse.at([])])
         .chain(of_pass)
         .collect()
+}
+
+/// The tile that a node's tasks on a shared level of the covariance matrix wait for.
+fn before_level(context: &Context, level: usize, node: usize) -> Option<Tile> {
+    let pairs = band::gathered(0, level, node);
+    if context.makes_pairs() { pairs } else { pairs.map(|_| Class::Halo.at([node])) }
 }
 
 /// In the order of their sites, so that most subtotals are taken on one node.
