@@ -440,7 +440,7 @@ async fn go_on(node: &Node, run: &Run, admitted: &Attempt, mut ending: Ending) {
             records::refusal(&error)
         }
     };
-    record(node, run, verdict, &[]).await;
+    record(node, run, verdict, (&[], false)).await;
 }
 
 fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
@@ -457,19 +457,19 @@ fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
 
 /// Hands in an answer, in line with its point's `neighbours`. Those come with the attempt that has found it.
 async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighbours, Attempt)>) {
-    let rates = answer.rates.clone();
+    let (rates, has_layers) = (answer.rates.clone(), false);
     let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
     let make = move || match (records::answer(&answer, apart)?, neighbours) {
         (answer, Some((neighbours, attempt))) => neighbours.smooth(&answer, &attempt),
         (answer, None) => Some(answer),
     };
     match blocking(make).await {
-        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), &rates).await,
+        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), (&rates, has_layers)).await,
         None => report_spoilt(node, run).await,
     }
 }
 
-async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64]) {
+async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: (&[f64], bool)) {
     // The rates leave first, so that they are in time for the fit's next evaluation.
     let ((), reported) =
         tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));

@@ -8,6 +8,8 @@ use crate::record::Demand;
 const ALIKE: f64 = 1.2;
 /// New shares are worth their cost once a member has this many times the share that its rate calls for.
 const OVERLOADED: f64 = 1.12;
+/// The same if they would cost the fit its layers.
+const OVERLOADED_WITH_LAYERS: f64 = 1.7;
 /// No share is more than this many times the mean, as one heir must be able to take it over.
 const LARGEST: f64 = 2.5;
 /// A fit's first points measure its members, so they are divided afresh.
@@ -48,7 +50,8 @@ pub fn keep(demand: &Demand, queue: &Queue, fresh: Option<&Vec<u16>>, room: u64)
     let overload = |fresh: &Vec<u16>| {
         last.iter().zip(over_mean(fresh)).map(|(last, fresh)| last / fresh).fold(0.0, f64::max)
     };
-    let pays = fresh.is_some_and(|fresh| overload(fresh) > OVERLOADED);
+    let borne = if queue.has_layers { OVERLOADED_WITH_LAYERS } else { OVERLOADED };
+    let pays = fresh.is_some_and(|fresh| overload(fresh) > borne);
     let most = last.iter().copied().fold(1.0, f64::max);
     let fits = most <= largest(demand, width, room).max(1.0);
     (demand.takes_shares && queue.ended() >= MEASURING && fits && !pays)
