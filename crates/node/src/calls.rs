@@ -36,6 +36,8 @@ pub enum Service {
     Order,
     Pieces,
     Lengths,
+    Shelf,
+    Sheets,
     Note = 40,
 }
 
@@ -43,7 +45,7 @@ impl Service {
     /// Whether it finds, moves or saves a file, and so goes round a cut link.
     fn carries_files(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces)
+        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces | Sheets)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.

@@ -457,14 +457,14 @@ fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
 
 /// Hands in an answer, in line with its point's `neighbours`. Those come with the attempt that has found it.
 async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighbours, Attempt)>) {
-    let (rates, has_layers) = (answer.rates.clone(), false);
+    let (rates, has_precedents) = (answer.rates.clone(), false);
     let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
     let make = move || match (records::answer(&answer, apart)?, neighbours) {
         (answer, Some((neighbours, attempt))) => neighbours.smooth(&answer, &attempt),
         (answer, None) => Some(answer),
     };
     match blocking(make).await {
-        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), (&rates, has_layers)).await,
+        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), (&rates, has_precedents)).await,
         None => report_spoilt(node, run).await,
     }
 }

@@ -65,6 +65,12 @@ impl fmt::Debug for Sheet {
 /// Where one node keeps the sheets of one fit. Parts are numbered alike on every gang. It may lose any sheets at any time, and is
 /// not trusted.
 pub trait Shelf: fmt::Debug + Send + Sync {
+    /// Whether an attempt should use precedents whose sheets take so many `bytes` over the whole gang. Not if this node lacks room for
+    /// its share, or the attempt `has_earlier` ones whose sheets most of the gang has lost. It may wait for other nodes.
+    fn can_serve(&self, _bytes: u64, _has_earlier: bool) -> bool {
+        true
+    }
+
     /// Those that this node has of a part.
     fn sheets(&self, part: usize) -> Vec<Arc<Sheet>>;
 

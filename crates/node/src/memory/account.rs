@@ -189,7 +189,8 @@ impl Account {
         resident_bytes() + bytes + GROWTH > self.budget.ceiling()
     }
 
-    fn make_room(&self, bytes: u64) {
+    /// Evicts what no longer fits, and has freed pages returned if this many more bytes need that. It blocks.
+    pub fn make_room(&self, bytes: u64) {
         self.evict_while(|| self.is_overdrawn());
         if self.is_cramped(bytes) {
             release(true);

@@ -170,8 +170,8 @@ pub struct Queue {
     pub last_gang: Vec<MemberId>,
     /// The shares of the work that those members had, unless they were equal.
     pub last_shares: Vec<u16>,
-    /// Whether they keep layers for it, which any other gang or other shares would lose.
-    pub has_layers: bool,
+    /// Whether they keep precedents for it, which any other gang or other shares would lose.
+    pub has_precedents: bool,
     /// The members that a waiting evaluation has lost before, by its `seq`. It keeps away from them if it can.
     pub lost_before: Vec<(u64, MemberId)>,
 }
@@ -251,7 +251,7 @@ impl Queue {
 
     /// Whether it keeps its gang unless a move [pays](moves::pays).
     fn is_dear_to_move(&self) -> bool {
-        self.has_layers || self.last_gang.len() >= moves::WIDE
+        self.has_precedents || self.last_gang.len() >= moves::WIDE
     }
 
     fn without_evaluations(&self) -> Self {

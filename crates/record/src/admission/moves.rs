@@ -2,7 +2,7 @@
 //!
 //! A member keeps its sites, and what it has worked out from them, from one point to the next. A gang of another width
 //! gives every member other sites, which costs about as much as a further point. So a fit that is near its fair share
-//! keeps the members that it has. One whose members keep layers would lose far more, and keeps them however far it is from
+//! keeps the members that it has. One whose members keep precedents would lose far more, and keeps them however far it is from
 //! its share, unless others lack nodes. See `journal/decisions/steady-gangs.md`.
 
 use std::cmp::Reverse;
@@ -20,14 +20,14 @@ const NEAR: f64 = 1.25;
 const SHORT: f64 = 0.1;
 /// A gang that is wider by one per cent is faster by about this many.
 const GAIN_OF_WIDTH: f64 = 0.5;
-/// To make a fit's layers again costs about as much as this many points.
-const POINTS_FOR_LAYERS: f64 = 12.0;
+/// To make a fit's precedents again costs about as much as this many points.
+const POINTS_FOR_PRECEDENTS: f64 = 5.0;
 
-/// Whether a fit should now make a move, which costs a point or its layers, and saves this fraction of each later point. Nobody knows how long
+/// Whether a fit should now make a move, which costs a point or its precedents, and saves this fraction of each later point. Nobody knows how long
 /// the fit or the gain will last. So it has a chance to move once in as many points as the move takes to pay off. Different fits
 /// have theirs at different points.
 pub fn pays(gain: f64, queue: &Queue) -> bool {
-    let cost = if queue.has_layers { POINTS_FOR_LAYERS } else { 1.0 };
+    let cost = if queue.has_precedents { POINTS_FOR_PRECEDENTS } else { 1.0 };
     gain > 0.0 && queue.submitted.wrapping_add(queue.fit).is_multiple_of(((cost / gain) as u64).max(1))
 }
 
@@ -40,8 +40,8 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
         let goes_point_by_point = queue.submitted > 0 && queue.unfinished <= 1;
         let is_too_wide = queue.is_measured && survivors[i].len() > queue.want.useful;
         let is_near = ratio.max(ratio.recip()) <= NEAR;
-        let keeps_layers = queue.has_layers && survivors[i].len() == queue.last_gang.len();
-        goes_point_by_point && !is_too_wide && queue.is_dear_to_move() && (is_near || keeps_layers)
+        let keeps_precedents = queue.has_precedents && survivors[i].len() == queue.last_gang.len();
+        goes_point_by_point && !is_too_wide && queue.is_dear_to_move() && (is_near || keeps_precedents)
     };
     let mut steady = Vec::from_iter((0..queues.len()).filter(is_steady));
     steady.iter().for_each(|&i| shares[i].of_fit = survivors[i].len());
