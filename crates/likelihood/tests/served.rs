@@ -56,7 +56,8 @@ fn alone(model: Model) -> Attempt {
 fn counting<T>(place: Place, work: impl FnOnce() -> T) -> (T, usize) {
     let count = Rc::new(Cell::new(0));
     let counted = count.clone();
-    let note = move |at, numbers: &mut [f64]| counted.set(counted.get() + usize::from(at == place) * numbers.len());
+    let note =
+        move |at, numbers: &mut [f64]| counted.set(counted.get() + usize::from(at == place) * numbers.len());
     (faults::with(note, work), count.get())
 }
 
@@ -74,20 +75,28 @@ fn at_once(trial: &Trial, problem: &Problem, attempt: &Attempt) -> Answer {
 impl Fit {
     /// Its points wander within a hundredth of a `centre`, but for their variances and nuggets.
     fn new(case: Case, centre: Model) -> Self {
-        let (problem, shelves) = (drawn(case, centre, SITES), Vec::from_iter((0..NODES).map(|_| Arc::default())));
+        let (problem, shelves) =
+            (drawn(case, centre, SITES), Vec::from_iter((0..NODES).map(|_| Arc::default())));
         let (mut answers, mut set) = (vec![Trial::on(1).answer(&problem, alone(centre))], None);
         // The fit seems to have gone on for a while.
         let before = 100;
         for seq in 0..30 {
-            let factor = |nth: usize| 1.0 + [0.1, 0.01, 0.002, 0.1][nth] * (((nth + 1) * (seq + 1)) as f64).sin();
+            let factor =
+                |nth: usize| 1.0 + [0.1, 0.01, 0.002, 0.1][nth] * (((nth + 1) * (seq + 1)) as f64).sin();
             let values = centre.values().into_iter().enumerate().map(|(nth, it)| it * factor(nth));
             let attempt = alone(centre.with_values(&Vec::from_iter(values)));
-            let mut attempt =
-                attempt.learning_from(before + seq as u64, answers[seq].experience.as_ref().unwrap()).with_precedents();
+            let mut attempt = attempt
+                .learning_from(before + seq as u64, answers[seq].experience.as_ref().unwrap())
+                .with_precedents();
             if let Some(wanted) = attempt.wanted_predictors() {
-                assert!(attempt.supply_predictors(answers[(wanted.seq - before) as usize].predictors.clone().unwrap()));
+                assert!(
+                    attempt.supply_predictors(
+                        answers[(wanted.seq - before) as usize].predictors.clone().unwrap()
+                    )
+                );
             }
-            let (answer, made) = counting(Place::Remainder, || on(&shelves).answer(&problem, attempt.clone()));
+            let (answer, made) =
+                counting(Place::Remainder, || on(&shelves).answer(&problem, attempt.clone()));
             answers.push(answer.clone());
             match (answer.has_precedents, made) {
                 (true, 0) => return Self { problem, shelves, last: [set.unwrap(), (attempt, answer)] },
@@ -135,7 +144,9 @@ fn a_served_point_agrees_with_an_ordinary_one_and_generates_no_entry() {
             assert_well_formed(&fit.problem, attempt, NODES);
             let truth = Trial::on(1).answer(&fit.problem, alone(attempt.request().model).with_budget(1e-5));
             // Most of a bound is for the probes, which seldom come near it.
-            assert!((answer.loglik / truth.loglik - 1.0).abs() <= 0.1 * answer.error_bound + truth.error_bound);
+            assert!(
+                (answer.loglik / truth.loglik - 1.0).abs() <= 0.1 * answer.error_bound + truth.error_bound
+            );
         }
         let serve = || at_once(&on(&fit.shelves), &fit.problem, &fit.last[1].0);
         assert_eq!([Place::Generated, Place::Expanded].map(|place| counting(place, serve).1), [0; 2]);
@@ -170,7 +181,12 @@ fn a_node_fetches_what_is_dear_to_make_again_and_keeps_all_that_it_has_made() {
     let remade = |others: Vec<Arc<Unlimited>>| {
         let shelves = (0..NODES).map(|_| Arc::new(Linked(Arc::default(), others.clone())) as Arc<dyn Shelf>);
         let trial = Trial { shelves: shelves.collect(), ..Trial::on(NODES) };
-        let run = || counting(Place::Remainder, || assert_eq!(at_once(&trial, &fit.problem, attempt).checksum, answer.checksum)).1;
+        let run = || {
+            counting(Place::Remainder, || {
+                assert_eq!(at_once(&trial, &fit.problem, attempt).checksum, answer.checksum)
+            })
+            .1
+        };
         let remade = run();
         assert_eq!(run(), 0);
         remade
@@ -191,7 +207,8 @@ fn flip(sheet: &mut Arc<Sheet>, eighths: usize, bit: u32) {
 fn a_flipped_bit_in_a_sheet_is_caught_or_mended_or_moves_nothing() {
     let (fit, mut stopped) = (Fit::usual(), 0);
     let last = (0..PARTS).rfind(|&part| fit.shelves.iter().any(|it| !it.sheets(part).is_empty())).unwrap();
-    for (victim, nth, (eighths, bit)) in iproduct!([1, last], [0, 1, 3], [(0, 3), (1, 62), (3, 50), (7, 30)]) {
+    for (victim, nth, (eighths, bit)) in iproduct!([1, last], [0, 1, 3], [(0, 3), (1, 62), (3, 50), (7, 30)])
+    {
         let spoil = |part, sheets: &mut Vec<_>| {
             sheets.get_mut(nth).filter(|_| part == victim).into_iter().for_each(|it| flip(it, eighths, bit));
         };
@@ -216,7 +233,10 @@ fn so_is_one_inside_a_task() {
             seen.replace(0);
             let flip = move |at, numbers: &mut [f64]| {
                 let is_due = at == place && !numbers.is_empty() && seen.replace_with(|it| *it + 1) == visit;
-                numbers.iter_mut().take(usize::from(is_due)).for_each(|it| *it = f64::from_bits(it.to_bits() ^ 1 << bit));
+                numbers
+                    .iter_mut()
+                    .take(usize::from(is_due))
+                    .for_each(|it| *it = f64::from_bits(it.to_bits() ^ 1 << bit));
             };
             if faults::with(flip, || fit.is_stopped(&trial, &fit.last[0])) {
                 stopped += 1;

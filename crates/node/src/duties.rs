@@ -457,7 +457,7 @@ fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
 
 /// Hands in an answer, in line with its point's `neighbours`. Those come with the attempt that has found it.
 async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighbours, Attempt)>) {
-    let (rates, has_precedents) = (answer.rates.clone(), false);
+    let (rates, has_precedents) = (answer.rates.clone(), answer.has_precedents);
     let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
     let make = move || match (records::answer(&answer, apart)?, neighbours) {
         (answer, Some((neighbours, attempt))) => neighbours.smooth(&answer, &attempt),

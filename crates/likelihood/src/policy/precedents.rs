@@ -172,6 +172,11 @@ impl Series {
 }
 
 impl Attempt {
+    /// Whether [room for precedents](Self::with_room_for_precedents) could change it.
+    pub fn may_have_precedents(&self, rows: usize) -> bool {
+        rows >= FEWEST_SITES && self.progress.lesson.is_some_and(|lesson| lesson.seq >= FIRST_POINT)
+    }
+
     /// Lets a first attempt on so many `rows` set precedents and be served from them, if they fit in so many `bytes` over its gang. That
     /// changes its bits. No other point of its fit should be waiting or running, or each would set its own.
     pub fn with_room_for_precedents(self, rows: usize, bytes: u64) -> Self {

@@ -4,6 +4,7 @@
 //! ends, or has not used them for a while. After each run, a member copies its new dear sheets to one other, its *partner*.
 
 mod exchange;
+mod room;
 mod stock;
 
 use std::fmt;
@@ -33,6 +34,8 @@ const MOST_MEMBERS: usize = 256;
 
 pub struct Shelves {
     stock: Mutex<Stock>,
+    /// Those of all members, and when they were read.
+    memories: Mutex<Option<(Instant, Vec<u64>)>>,
     account: Arc<Account>,
     endpoint: Endpoint,
     ledger: Ledger,
@@ -40,7 +43,8 @@ pub struct Shelves {
 
 impl Shelves {
     pub fn start(account: Arc<Account>, endpoint: Endpoint, ledger: Ledger) -> Arc<Self> {
-        let shelves = Arc::new(Self { stock: Mutex::default(), account, endpoint, ledger });
+        let (stock, memories) = Default::default();
+        let shelves = Arc::new(Self { stock, memories, account, endpoint, ledger });
         shelves.account.add_cache(&shelves);
         shelves.answer();
         shelves
