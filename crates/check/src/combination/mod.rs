@@ -19,8 +19,9 @@ use super::{MOST_STRETCH, ORTHOGONALITY, ROUNDOFF};
 
 /// The count of roundings in Lemma 74 allows for this many.
 pub const MOST_PRECEDENTS: usize = 40;
-/// The spectral norm of `W'W - I` is at most this for each level: a rotation has 16 rows, and a mixing 32 (Lemma 12).
-const SKEW_OF_A_LEVEL: f64 = 48.0 * (ORTHOGONALITY + 34.0 * ROUNDOFF);
+/// The spectral norm of `W'W - I` is at most this for each level: a rotation has 16 rows, and a mixing 32 (Lemma 12). One roundoff is
+/// for adding the nugget.
+const SKEW_OF_A_LEVEL: f64 = 48.0 * (ORTHOGONALITY + 35.0 * ROUNDOFF);
 /// The bands end where all that lies beyond them is at most this for each site, or else after the next number of them.
 const NEGLIGIBLE: f64 = 1e-14;
 const MOST_BANDS: usize = 500;

@@ -53,6 +53,8 @@ const GAIN: f64 = 1.5;
 const FORGIVEN: f64 = 0.25;
 /// No series begins while more than this many have not been made up for.
 const MOST_DEBT: f64 = 10.0;
+/// Nor for this many points after a node could not serve one.
+const WAIT: f64 = 30.0;
 
 /// What a fit knows of its precedents, and of whether to begin some.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -189,6 +191,19 @@ impl Attempt {
     #[cfg(feature = "testing")]
     pub fn with_precedents(self) -> Self {
         self.with(|it| it.progress.most_precedents = PRECEDENTS[1])
+    }
+
+    /// What to run instead, if it has this `setup` on so many `sites` and this node cannot hold its precedents or has lost them. That
+    /// ends the series, and the next must wait.
+    pub(crate) fn unless_servable(&self, setup: &Setup, sites: usize) -> Option<Self> {
+        let (combination, shelf) = setup.combination.as_ref().zip(setup.shelf.as_ref())?;
+        let count = combination.precedents.len();
+        let bytes = sites as u64 * (BYTES_A_SITE[0] + BYTES_A_SITE[1] * count.max(PRECEDENTS[0]) as u64);
+        let without = |it: &mut Self| {
+            (it.progress.history.series, it.progress.history.debt) = (None, MOST_DEBT + FORGIVEN * WAIT);
+        };
+        (!shelf.can_serve(bytes, count > usize::from(combination.sets_the_last)))
+            .then(|| self.clone().with(without))
     }
 
     /// Gives the `setup` a combination, if the attempt has kept its predictors and is to have one. It then returns the budget, and sets the
