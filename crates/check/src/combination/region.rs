@@ -58,7 +58,7 @@ impl Region {
         let of_measure = if self.is_on_the_sphere { 4.0 * PI * PI } else { 4.0 * PI };
         let of_window = |share: f64| {
             let squared = share * (x + density.squared_range.recip());
-            let reach = density.power().ceil() * (3.0 / squared).sqrt();
+            let reach = (density.power().floor() + 1.0) * (3.0 / squared).sqrt();
             of_measure * density.at(x + squared) / self.volume(reach, unit)
         };
         (WINDOWS.map(of_window).into_iter().fold(0.0, f64::max) + nugget / self.sites as f64).recip()
