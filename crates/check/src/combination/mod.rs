@@ -13,14 +13,15 @@ mod tests;
 
 use covariance::Model;
 
-use self::density::{Density, TERMS};
+use self::density::{Density, SMOOTHNESSES, TERMS};
 pub use self::region::Region;
 use super::{MOST_STRETCH, ORTHOGONALITY, ROUNDOFF};
 
 /// The count of roundings in Lemma 74 allows for this many.
 pub const MOST_PRECEDENTS: usize = 40;
-/// The spectral norm of `W'W - I` is at most this for each level: a rotation has 16 rows, and a mixing 32 (Lemma 12).
-const SKEW_OF_A_LEVEL: f64 = 48.0 * (ORTHOGONALITY + 34.0 * ROUNDOFF);
+/// The spectral norm of `W'W - I` is at most this for each level: a rotation has 16 rows, and a mixing 32 (Lemma 12). One roundoff is
+/// for adding the nugget.
+const SKEW_OF_A_LEVEL: f64 = 48.0 * (ORTHOGONALITY + 35.0 * ROUNDOFF);
 /// The bands end where all that lies beyond them is at most this for each site, or else after the next number of them.
 const NEGLIGIBLE: f64 = 1e-14;
 const MOST_BANDS: usize = 500;
@@ -39,11 +40,15 @@ pub struct Field {
 }
 
 impl Field {
-    /// Returns `None` if the model is any other, or has next to no nugget.
+    /// Returns `None` if the model is any other, or has next to no nugget or smoothness.
     pub fn of(model: &Model) -> Option<Self> {
         let &[sill, range, smoothness, nugget] = model.values() else { return None };
         let is_plain = *model == Model::matern(sill, range, smoothness, nugget);
-        (is_plain && is_moderate(nugget / sill)).then_some(Self { range, smoothness, nugget: nugget / sill })
+        (is_plain && is_moderate(nugget / sill) && SMOOTHNESSES.contains(&smoothness)).then_some(Self {
+            range,
+            smoothness,
+            nugget: nugget / sill,
+        })
     }
 
     fn density(&self, unit: f64, region: &Region) -> Density {
