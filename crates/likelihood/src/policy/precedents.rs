@@ -86,6 +86,10 @@ fn basis(setup: &Setup) -> Option<u64> {
     Some(tile::checksum_of(&(predictors.checksum(), influence, setup.weights_last)))
 }
 
+fn values(model: &Model) -> [f64; 4] {
+    model.values().try_into().expect("a precedent is a plain Matérn")
+}
+
 fn fields(precedents: impl Iterator<Item = Model>) -> Option<Vec<Field>> {
     precedents.map(|model| Field::of(&model)).collect()
 }
@@ -118,13 +122,12 @@ impl History {
         let Some((combination, basis)) = setup.combination.as_ref().zip(basis(setup)) else {
             return Self { rounding: if spending.is_remeasured { 1.0 } else { spending.traces }, ..next };
         };
-        let values = |it: &Precedent| it.model.values().try_into().expect("it is a plain Matérn");
         let spent = (spending.expansions + spending.traces) * 2.0 * TOLERANCE * checked.loglik.abs();
         let debt = self.debt + if combination.sets_the_last { 1.0 } else { -GAIN };
         next.debt = debt.max(0.0);
         next.series = Some(Series {
             basis,
-            points: combination.precedents.iter().map(values).collect(),
+            points: combination.precedents.iter().map(|it| values(&it.model)).collect(),
             aims: [combination.precedents[0].expansions, combination.rounding],
             price: spent / combination.magnification(),
         });
@@ -193,6 +196,19 @@ impl Attempt {
         self.with(|it| it.progress.most_precedents = PRECEDENTS[1])
     }
 
+    /// Serves it from these `precedents`, whatever they lack. Their expansions and their steps each aim at this `error`.
+    #[cfg(feature = "testing")]
+    pub fn served_by(self, precedents: &[Model], error: f64) -> Self {
+        let series = Series {
+            basis: 0,
+            points: precedents.iter().map(values).collect(),
+            aims: [error; 2],
+            price: error,
+        };
+        self.with_precedents()
+            .with(|it| (it.progress.history.series, it.overrides.is_served) = (Some(series), true))
+    }
+
     /// What to run instead, if it has this `setup` on so many `sites` and this node cannot hold its precedents or has lost them. That
     /// ends the series, and the next must wait.
     pub(crate) fn unless_servable(&self, setup: &Setup, sites: usize) -> Option<Self> {
@@ -222,7 +238,8 @@ impl Attempt {
             self.tuning().zip(setup.guess).filter(|_| most > 0 && is_plain && setup.merged.is_none())?;
         let (basis, region, tolerance) =
             (basis(setup)?, Region::of(sites)?, tuning.tolerance(sites.len(), guess)?);
-        let combine = |series: &Series| series.combine(setup.model, &region, MOST_SHARE * tolerance, most);
+        let allowed = if self.overrides.is_served { f64::INFINITY } else { MOST_SHARE * tolerance };
+        let combine = |series: &Series| series.combine(setup.model, &region, allowed, most);
         let begin = || {
             let aims = [FOR_EXPANSIONS * allowed_by_pilot(sites.len(), guess), FOR_STEPS * tolerance];
             let price = (history.rounding + 2.0 * FOR_STEPS) * tolerance;
@@ -230,8 +247,12 @@ impl Attempt {
                 most >= PRECEDENTS[0] && history.may_begin(self.progress.lesson?.seq, &setup.model);
             combine(may_begin.then_some(&Series { basis, points: Vec::new(), aims, price })?)
         };
-        let (combination, error) =
-            history.series.as_ref().filter(|it| it.basis == basis).and_then(combine).or_else(begin)?;
+        let (combination, error) = history
+            .series
+            .as_ref()
+            .filter(|it| it.basis == basis || self.overrides.is_served)
+            .and_then(combine)
+            .or_else(begin)?;
         let tuning = tuning.with_combination(error / tolerance);
         let budget =
             self.choose_predictors(setup, sites, |setup, kept_for| choose(Some(tuning), setup, kept_for));
