@@ -13,7 +13,7 @@ use tile::Sealed;
 use super::basis::Basis;
 use super::matrix::Matrix;
 use super::shape::Shape;
-use super::sheets::{self, Mixture, Numbers};
+use super::sheets::{self, Index, Mixture, Numbers};
 
 /// The sheets of one part, from its index on.
 pub(super) type Sheets = Vec<Arc<Sheet>>;
@@ -66,6 +66,11 @@ impl Precedents {
         self.matrices.len() - usize::from(self.combination.sets_the_last)
     }
 
+    /// Whether the point's correlation function is the last one's.
+    pub fn takes_only_the_last(&self) -> bool {
+        matches!(&self.combination.coefficients[..], [others @ .., 1.0] if others.iter().all(|&it| it == 0.0))
+    }
+
     /// The centred matrix of the `nth`, with a variance of 1 and no nugget.
     pub fn matrix(&self, nth: usize) -> &Matrix {
         self.matrices[nth].get_or_init(|| {
@@ -102,14 +107,14 @@ impl Precedents {
         self.names.iter().map(|&name| tile::checksum(&[name, part as u64])).collect()
     }
 
-    /// How many of some `sheets` are the first of a part, and have kept their seals. An index alone is of no use.
+    /// How many of some `sheets` are the first of a part, in this basis, and have kept their seals. An index alone is of no use.
     pub fn valid(&self, part: usize, sheets: &[Arc<Sheet>]) -> usize {
         let is_valid = |&(nth, name): &(usize, u64)| {
             let before = nth.checked_sub(1).map(|before| &*sheets[before]);
             sheets.get(nth).is_some_and(|sheet| sheets::follows(sheet, name, before))
         };
         let count = self.names(part).into_iter().enumerate().take_while(is_valid).count();
-        if count > 1 { count } else { 0 }
+        if count > 1 && Index::of(&sheets[0]).is_in(&self.basis) { count } else { 0 }
     }
 
     /// Just those.

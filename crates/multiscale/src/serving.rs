@@ -63,10 +63,11 @@ impl Server<'_> {
                 Part::Patch(patch) => context.maker(0, patch),
                 Part::Coarse(_) => Maker { matrix, readers: None },
             };
-            self.extend((part, &mut sheets), maker, workspace, made)?;
+            let quads = self.extend((part, &mut sheets), maker, workspace, made)?;
+            return Ok(Served::new(sheets, precedents.mixture(), quads, precedents.takes_only_the_last()));
         }
         let room = precedents.rooms().pop().unwrap_or_default();
-        Ok(Served::new(sheets, precedents.mixture(), room))
+        Ok(Served::new(sheets, precedents.mixture(), room, false))
     }
 
     /// After the last use of a part. Fails if anything that it was combined from has changed.
@@ -115,7 +116,8 @@ impl Server<'_> {
         readers.add(patch, |block| self.members(level, block).unwrap_or_default());
         for nth in count(&sheets)..precedents.earlier() {
             let maker = Maker { matrix: precedents.matrix(nth), readers: Some(&readers) };
-            self.extend((Part::Patch(patch), &mut sheets), maker, workspace, drop)?;
+            let room = self.extend((Part::Patch(patch), &mut sheets), maker, workspace, drop)?;
+            precedents.rooms().push(room);
             (0..=level + 1).for_each(|level| maker.matrix.forget(level));
         }
         Ok(sheets)
@@ -137,7 +139,8 @@ impl Server<'_> {
                 context.fetch_predictors(node, FIRST_SHARED..shape.levels)?;
                 let maker = Maker { matrix: precedents.matrix(nth), readers: context.shared_readers(node) };
                 for (part, sheets) in all.iter_mut().filter(|(_, sheets)| count(sheets) == nth) {
-                    self.extend((*part, sheets), maker, workspace, drop)?;
+                    let room = self.extend((*part, sheets), maker, workspace, drop)?;
+                    precedents.rooms().push(room);
                 }
                 (0..=shape.levels).for_each(|level| maker.matrix.forget(level));
             }
@@ -163,17 +166,18 @@ impl Server<'_> {
         fetched
     }
 
-    /// Adds the sheet of the next precedent, whose matrix the `maker` has. The first comes with the index.
+    /// Adds the sheet of the next precedent, whose matrix the `maker` has. The first comes with the index. Returns its quads, as
+    /// [`sheets::remainder`] leaves them.
     fn extend(
         self,
         (part, sheets): (Part, &mut Sheets),
         maker: Maker,
         workspace: &mut Workspace,
         after: impl FnMut(usize),
-    ) -> Result<(), Failure> {
+    ) -> Result<Vec<Numbers>, Failure> {
         let (precedents, nth, number) = (self.precedents, count(sheets), self.number(part));
         let (names, room) = (precedents.names(number), precedents.rooms().pop().unwrap_or_default());
-        let made = match sheets.first().map(|index| Index::of(index)) {
+        let mut made = match sheets.first().map(|index| Index::of(index)) {
             Some(index) => {
                 self.make((part, index), maker, workspace, Made::new(index.count(), room), after)?
             }
@@ -190,16 +194,15 @@ impl Server<'_> {
         let before = Vec::from_iter(sheets.iter().map(|sheet| &**sheet));
         let factors = &precedents.combination.precedents[nth].factors;
         let sheet: Sheet =
-            sheets::remainder(names[nth + 1], &before, factors, &made).map_err(|_| self.discard(part))?;
+            sheets::remainder(names[nth + 1], &before, factors, &mut made).map_err(|_| self.discard(part))?;
         sheets.push(Arc::new(sheet));
-        precedents.rooms().push(made.quads);
         maker.matrix.check_what_was_used()?;
         let is_intact = maker.matrix.entries.covariance.is_intact() && precedents.combination.is_intact();
         if !is_intact || precedents.valid(number, sheets) < sheets.len() {
             return Err(self.discard(part));
         }
         precedents.shelf.keep(number, sheets.clone(), self.is_dear(part));
-        Ok(())
+        Ok(made.quads)
     }
 
     /// All that a block may take: its own quads, and its kept predictors.
@@ -215,9 +218,14 @@ impl Server<'_> {
                 let (level, blocks) = shape.patch(patch);
                 let members = blocks.map(|block| self.members(level, block)).collect::<Option<Vec<_>>>();
                 let members = members.ok_or_else(|| context.give_up())?;
-                Ok(Listing::of_blocks(members.iter().map(Vec::as_slice), |quads| {
+                let listing = Listing::of_blocks(members.iter().map(Vec::as_slice), |quads| {
                     context.padding_between(level, quads)
-                }))
+                });
+                Ok(listing.in_basis(
+                    &context.basis,
+                    level,
+                    members.iter().flatten().map(|quad| quad / PANEL as u32),
+                ))
             }
             Part::Coarse(tile) => {
                 let mut listing = Listing::default();
@@ -229,7 +237,8 @@ impl Server<'_> {
                         listing.push(is_diagonal, padding.map(|square| quad_of(&square, bit)));
                     }
                 }
-                Ok(listing)
+                let cells = shape.coarse_pairs(tile).flatten().map(|cell| cell as u32);
+                Ok(listing.in_basis(&context.basis, shape.levels - 1, cells))
             }
         }
     }

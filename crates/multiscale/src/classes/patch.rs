@@ -210,7 +210,7 @@ impl TaskClass<1> for Patches {
             server.zip(served).map_or(Ok(()), |(server, served)| server.close(part, served))
         })?;
         // A node that has borrowed the patch has no later task that would.
-        self.0.check_what_was_used()?;
+        matrix.check_what_was_used()?;
         let reached: Arc<[u32]> = quads.iter().flatten().copied().sorted_unstable().dedup().collect();
         self.0.note_predictors(patch, &quads);
         maker.release_patch(level, patch);

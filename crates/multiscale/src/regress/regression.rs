@@ -198,6 +198,7 @@ impl<'a> Regressor<'a> {
     ) -> Result<Regression, Pivot> {
         let (began, ranked) = (Instant::now(), kept.ranked(spare, block, self.nearby.cells().count()));
         let Some(ranked) = ranked.filter(|it| SIBLINGS + it.quads.len() <= self.most_predictors) else {
+            assert!(self.listed.is_none(), "only valid predictors are listed");
             return self.regress(block, budget);
         };
         self.begin(block);

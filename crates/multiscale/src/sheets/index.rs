@@ -6,12 +6,15 @@
 use std::ops::Range;
 
 use bytemuck::cast_slice;
+use geometry::Rotations;
+use itertools::Itertools;
 use problem::precedents::Sheet;
 use rustc_hash::FxHashMap;
 use tile::{PANEL, QUADS_IN_PANEL, Quad};
 
 use super::sections::{self, Reader};
 use super::{CHUNK, Numbers};
+use crate::basis::Basis;
 
 /// A step is at least this power of two of its quad's largest entry. Finer ones would be lost in the rounding of a combination.
 const MOST_BITS: i32 = 45;
@@ -25,9 +28,20 @@ pub(super) fn start(nth: usize) -> usize {
     (PANEL / 2 * panel + QUADS_IN_PANEL * row) * (panel + 1)
 }
 
+/// Their totals stand for the levels below.
+fn checksum_of_rotations(basis: &Basis, level: usize, blocks: &[u32]) -> u64 {
+    let of_block = |&block: &u32| {
+        let Rotations { cells, mixing, totals, .. } = basis.rotations(level, block as usize);
+        [tile::checksum(cells), mixing.as_deref().map_or(0, |it| tile::checksum(it)), tile::checksum(totals)]
+    };
+    tile::checksum(&Vec::from_iter(blocks.iter().map(of_block)))
+}
+
 /// An index that is being made.
 #[derive(Default, PartialEq)]
 pub(crate) struct Listing {
+    blocks: Vec<u32>,
+    basis: [u64; 2],
     ends: Vec<[u32; 3]>,
     members: Vec<u32>,
     names: Vec<u32>,
@@ -40,6 +54,9 @@ pub(crate) struct Listing {
 /// The index of a part.
 #[derive(Clone, Copy)]
 pub(crate) struct Index<'a> {
+    /// The blocks that its variables are in. Then their level, and the checksum that their rotations had.
+    blocks: &'a [u32],
+    basis: [u64; 2],
     /// For each block, where its members and its names end, and how many quads have been read by then.
     ends: &'a [[u32; 3]],
     /// The quads of variables that each block may take, by their numbers in the level.
@@ -77,6 +94,12 @@ impl Listing {
         it
     }
 
+    /// The same for variables that are in these `blocks` of a level of the `basis`.
+    pub fn in_basis(self, basis: &Basis, level: usize, blocks: impl Iterator<Item = u32>) -> Self {
+        let blocks = Vec::from_iter(blocks.sorted_unstable().dedup());
+        Self { basis: [level as u64, checksum_of_rotations(basis, level, &blocks)], blocks, ..self }
+    }
+
     /// Adds a quad, and returns its number.
     pub fn push(&mut self, is_diagonal: bool, padding: Option<Quad>) -> u32 {
         let number = self.count as u32;
@@ -94,8 +117,8 @@ impl Listing {
 
     /// As yet without steps.
     pub fn index(&self) -> Index<'_> {
-        let Self { ends, members, names, diagonal, padded, padding, .. } = self;
-        Index { ends, members, names, diagonal, padded, padding, exponents: &[] }
+        let Self { blocks, basis, ends, members, names, diagonal, padded, padding, .. } = self;
+        Index { blocks, basis: *basis, ends, members, names, diagonal, padded, padding, exponents: &[] }
     }
 
     /// The finished index, given the step that is wanted for each quad, and the size of its entries.
@@ -106,8 +129,10 @@ impl Listing {
         };
         let mut exponents = Vec::from_iter(steps.take(self.count).map(exponent));
         exponents.resize(self.count.next_multiple_of(CHUNK), 0);
-        let Self { ends, members, names, diagonal, padded, padding, .. } = self;
+        let Self { blocks, basis, ends, members, names, diagonal, padded, padding, .. } = self;
         let sections = [
+            cast_slice(blocks),
+            cast_slice(basis),
             cast_slice(ends),
             cast_slice(members),
             cast_slice(names),
@@ -124,6 +149,8 @@ impl<'a> Index<'a> {
     pub fn of(sheet: &'a Sheet) -> Self {
         let mut reader = Reader::new(sheet);
         Self {
+            blocks: reader.section(),
+            basis: reader.section()[0],
             ends: reader.section(),
             members: reader.section(),
             names: reader.section(),
@@ -132,6 +159,12 @@ impl<'a> Index<'a> {
             padding: reader.section(),
             exponents: reader.section(),
         }
+    }
+
+    /// Whether its variables are those of this `basis`. Any orthogonal one passes the check, so nothing else would show that a node has
+    /// had two.
+    pub fn is_in(&self, basis: &Basis) -> bool {
+        checksum_of_rotations(basis, self.basis[0] as usize, self.blocks) == self.basis[1]
     }
 
     /// How many quads it has, in whole chunks.

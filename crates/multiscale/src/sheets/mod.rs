@@ -4,6 +4,7 @@
 //! each further one has the [remainder] of a precedent. A sheet is a function of the attempt alone, and never changes.
 
 mod index;
+mod record;
 mod remainder;
 mod sections;
 mod served;
@@ -45,10 +46,10 @@ impl Numbers {
     }
 
     #[inline(always)]
-    fn add<T: Copy + Into<f64>>(&mut self, other: &[T; PANEL], factor: f64) {
+    fn add(&mut self, other: &[f64; PANEL], factor: f64) {
         let (mut sum, other) = (self.0, *other);
         for lane in 0..PANEL {
-            sum[lane] = other[lane].into().mul_add(factor, sum[lane]);
+            sum[lane] = other[lane].mul_add(factor, sum[lane]);
         }
         self.0 = sum;
         // Or the compiler would take one lane of many quads at a time.
@@ -60,6 +61,15 @@ impl Numbers {
     fn largest(&self) -> f64 {
         f64::from_bits(self.0.iter().fold(0, |most, it| it.abs().to_bits().max(most)))
     }
+}
+
+/// The same `room` with at least so many quads, whatever they are.
+fn with_room_for(count: usize, mut room: Vec<Numbers>) -> Vec<Numbers> {
+    if room.len() < count {
+        graph::note_scratch(count * size_of::<Numbers>());
+        room = bytemuck::zeroed_vec(count + count / 8);
+    }
+    room
 }
 
 /// The step of a quad, from its exponent.

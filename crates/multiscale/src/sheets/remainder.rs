@@ -1,8 +1,7 @@
 //! A precedent's *remainder*: what the earlier remainders do not predict of its quads, in whole steps.
 //!
-//! A quad takes the shortest of four types that holds its entries, or nothing if they are zero. Quads are kept in *chunks*, each with
-//! a checksum that is linear in them. So the checksums' combination is the witness of the quads' own, and shows a flipped bit in
-//! memory too.
+//! Quads are kept in *chunks*, each with a checksum that is linear in them. So the checksums' combination is the witness of the
+//! quads' own, and shows a flipped bit in memory too.
 
 use std::num::Wrapping;
 
@@ -12,30 +11,30 @@ use graph::faults::{self, Place};
 use problem::precedents::Sheet;
 use tile::{Fingerprint, PANEL};
 
+use super::record::{self, Counts, Writer, add};
 use super::sections::{self, Reader, append};
-use super::{CHUNK, Index, Numbers, step};
+use super::{CHUNK, Index, Numbers, step, with_room_for};
 use crate::matrix::Errors;
 
 const ROUNDOFF: f64 = f64::EPSILON / 2.0;
 
 /// The quads of a precedent, as a matrix gave them.
 pub(crate) struct Made {
-    /// In whole chunks.
+    /// Any beyond those that have errors mean nothing.
     pub quads: Vec<Numbers>,
-    /// For each, those of its pair of cells.
+    /// For each, those of its pair of cells. They are in whole chunks.
     pub errors: Vec<Errors>,
     /// What the fingerprint of all must be.
     pub sealed: Fingerprint,
 }
 
 impl Made {
-    /// Zeros in place of so many quads, in some `room`.
-    pub fn new(count: usize, mut room: Vec<Numbers>) -> Self {
+    /// For so many quads, which are yet to be written into some `room`.
+    pub fn new(count: usize, room: Vec<Numbers>) -> Self {
         let count = count.next_multiple_of(CHUNK);
-        room.clear();
-        graph::note_scratch(count.saturating_sub(room.capacity()) * size_of::<Numbers>());
-        room.resize(count, Numbers::default());
-        Self { quads: room, errors: vec![Errors::default(); count], sealed: Wrapping(0) }
+        let mut quads = with_room_for(count, room);
+        quads[count - CHUNK..count].fill(Numbers::default());
+        Self { quads, errors: vec![Errors::default(); count], sealed: Wrapping(0) }
     }
 
     /// The size of the largest entry in each run of so many quads, once for each quad.
@@ -49,13 +48,12 @@ impl Made {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Head {
-    /// The first word of its record. That has the checksum, the quads of each type from the longest on, and their places.
-    start: u32,
-    /// Of the quads of each type.
-    counts: [u8; 4],
+    /// The first word of its record.
+    start: u64,
+    counts: Counts,
     /// The size of its largest entry.
     largest: f64,
-    /// The most steps by which an entry of a combination is off, for each unit of its coefficients' sizes (Lemma 28a).
+    /// The most steps by which an entry of a combination is off, for each unit of its coefficients' sizes (Lemma 75).
     error: f64,
 }
 
@@ -118,45 +116,24 @@ impl<'a> Remainder<'a> {
         &self.records[start(chunk)..start(chunk + 1)]
     }
 
-    fn checksum(&self, chunk: usize) -> &'a [f64; PANEL] {
-        &cast_slice(&self.record(chunk)[..PANEL])[0]
-    }
-}
-
-/// Adds a multiple of the quads in a chunk's `record`. Meanwhile it asks for what lies `ahead`.
-#[inline(always)]
-fn add(record: &[u64], counts: [u8; 4], factor: f64, ahead: &[u64], sums: &mut [Numbers; CHUNK]) {
     #[inline(always)]
-    fn of_type<'a, T: Pod + Into<f64>>(
-        (quads, places): (&mut &[u64], &mut &[u8]),
-        (count, factor): (u8, f64),
-        ahead: &mut impl Iterator<Item = &'a [u64; 8]>,
-        sums: &mut [Numbers; CHUNK],
-    ) {
-        let (count, each) = (usize::from(count), size_of::<[T; PANEL]>() / size_of::<u64>());
-        let (own, at);
-        ((own, *quads), (at, *places)) = (quads.split_at(count * each), places.split_at(count));
-        for (quad, &place) in cast_slice::<_, [T; PANEL]>(own).iter().zip(at) {
-            ahead.next().inspect(|line| tile::prefetch(&line[0]));
-            sums[usize::from(place) % CHUNK].add(quad, factor);
-        }
+    fn add(&self, chunk: usize, factor: f64, sums: &mut [Numbers; CHUNK]) {
+        add(self.record(chunk), self.heads[chunk].counts, factor, self.record(chunk + 1), sums);
     }
-    let places = counts.iter().map(|&count| usize::from(count)).sum::<usize>().div_ceil(size_of::<u64>());
-    let (mut quads, places) = record[PANEL..].split_at(record.len() - PANEL - places);
-    let (mut places, mut ahead) = (cast_slice(places), ahead.as_chunks().0.iter());
-    of_type::<f64>((&mut quads, &mut places), (counts[0], factor), &mut ahead, sums);
-    of_type::<i32>((&mut quads, &mut places), (counts[1], factor), &mut ahead, sums);
-    of_type::<i16>((&mut quads, &mut places), (counts[2], factor), &mut ahead, sums);
-    of_type::<i8>((&mut quads, &mut places), (counts[3], factor), &mut ahead, sums);
-    ahead.for_each(|line| tile::prefetch(&line[0]));
 }
 
-/// Writes a combination of the remainders of one chunk, in steps. The last are the smallest, and are added first.
+/// Writes a combination of the remainders of one chunk, in steps. Later ones are smaller, and are added first. But the `last` comes
+/// after all others, so that a precedent's own combination is what is at hand when it has been set.
 #[inline(always)]
-pub(super) fn combine(remainders: &[Remainder], factors: &[f64], chunk: usize, sums: &mut [Numbers; CHUNK]) {
+pub(super) fn combine(
+    (remainders, factors): (&[Remainder], &[f64]),
+    last: Option<usize>,
+    chunk: usize,
+    sums: &mut [Numbers; CHUNK],
+) {
     sums.fill(Numbers::default());
-    for (it, &factor) in remainders.iter().zip(factors).rev() {
-        add(it.record(chunk), it.heads[chunk].counts, factor, it.record(chunk + 1), sums);
+    for nth in (0..last.unwrap_or(remainders.len())).rev().chain(last) {
+        remainders[nth].add(chunk, factors[nth], sums);
     }
 }
 
@@ -180,102 +157,62 @@ pub(super) fn agrees(
 ) -> bool {
     let mut size = 0.0;
     for (it, &factor) in remainders.iter().zip(factors) {
-        found.add(it.checksum(chunk), -factor);
+        found.add(record::checksum(it.record(chunk)), -factor);
         size += factor.abs() * it.heads[chunk].largest;
     }
-    let roundings = (2 * (CHUNK + remainders.len()) + 8) as f64;
+    let roundings = (2 * (CHUNK + remainders.len()) + 12) as f64;
     found.largest() <= 2.0 * CHUNK as f64 * (error + roundings * ROUNDOFF * (size + error))
 }
 
-/// The quads of one chunk, by their type.
-#[derive(Default)]
-struct Sorted {
-    places: [Vec<u8>; 4],
-    quads: [Vec<u64>; 4],
-    largest: f64,
-}
-
-impl Sorted {
-    /// For a quad of whole numbers.
-    #[inline(always)]
-    fn push(&mut self, place: usize, quad: Numbers) {
-        /// Adding this leaves a small whole number in the last bits.
-        const LEVER: f64 = (3_u64 << 51) as f64;
-        let (largest, mut whole) = (quad.largest(), [0; PANEL]);
-        for lane in 0..PANEL {
-            whole[lane] = (quad.0[lane] + LEVER).to_bits() as i32;
-        }
-        self.largest = self.largest.max(largest);
-        let mut keep = |nth: usize, words: &[u64]| {
-            self.places[nth].push(place as u8);
-            self.quads[nth].extend_from_slice(words);
-        };
-        match largest {
-            0.0 => {}
-            ..=127.0 => keep(3, &bytemuck::cast::<_, [u64; 2]>(whole.map(|it| it as i8))),
-            ..=32_767.0 => keep(2, &bytemuck::cast::<_, [u64; 4]>(whole.map(|it| it as i16))),
-            ..=2_147_483_647.0 => keep(1, &bytemuck::cast::<_, [u64; 8]>(whole)),
-            _ => keep(0, &bytemuck::cast::<_, [u64; PANEL]>(quad.0)),
-        }
-    }
-
-    /// Appends its record without the checksum, and is then empty.
-    fn write(&mut self, records: &mut Vec<u64>) -> Head {
-        let (start, counts) = (records.len() as u32, self.places.each_ref().map(|it| it.len() as u8));
-        records.extend([0; PANEL]);
-        self.quads.iter_mut().for_each(|quads| records.append(quads));
-        let [all, others @ ..] = &mut self.places;
-        others.iter_mut().for_each(|places| all.append(places));
-        append(records, all);
-        all.clear();
-        Head { start, counts, largest: std::mem::take(&mut self.largest), error: 0.0 }
-    }
-}
-
-/// The sheet that follows some others, for quads that their remainders predict by these `factors`.
+/// The sheet that follows some others, for quads that their remainders predict by these `factors`. Those are left as the sheets give
+/// them back, in steps.
 pub(crate) fn remainder(
     name: u64,
     before: &[&Sheet],
     factors: &[f64],
-    made: &Made,
+    made: &mut Made,
 ) -> Result<Sheet, Failure> {
     let earlier = Vec::from_iter(before[1..].iter().map(|it| Remainder::of(it)));
     let (exponents, last) = (Index::of(before[0]).exponents, earlier.last());
-    let (mut heads, mut sorted) = (Vec::new(), Sorted::default());
-    let mut records = Vec::with_capacity(last.map_or(0, |it| it.records.len()));
-    let (mut sums, mut is_right) = (Box::new([Numbers::default(); CHUNK]), factors.len() == earlier.len());
+    let (mut heads, mut writer, mut unmatched) = (Vec::new(), Writer::default(), made.sealed);
+    let mut records = Vec::with_capacity(last.map_or(0, |it| it.records.len() / 8 * 9));
+    let ([predicted, own], mut is_right) = (&mut *Box::new([[Numbers::default(); CHUNK]; 2]), true);
     tile::vectorized(
         #[inline(always)]
         || {
             for (chunk, (quads, exponents)) in
-                made.quads.chunks(CHUNK).zip(exponents.chunks(CHUNK)).enumerate()
+                made.quads.chunks_mut(CHUNK).zip(exponents.chunks(CHUNK)).enumerate()
             {
                 let inverse = |place: usize| step(-exponents[place]);
-                combine(&earlier, factors, chunk, &mut sums);
-                for (place, (quad, predicted)) in quads.iter().zip(sums.iter()).enumerate() {
+                combine((&earlier, factors), None, chunk, predicted);
+                for (place, (quad, predicted)) in quads.iter().zip(predicted.iter()).enumerate() {
                     let mut left = quad.times(inverse(place));
                     for lane in 0..PANEL {
                         left.0[lane] = (left.0[lane] - predicted.0[lane]).round_ties_even();
                     }
                     faults::expose(Place::Remainder, &mut left.0);
-                    sorted.push(place, left);
+                    writer.push(place, left);
                 }
-                let mut head = sorted.write(&mut records);
-                let record = &mut records[head.start as usize..];
+                let (start, (counts, largest)) = (records.len(), writer.finish(&mut records));
                 // The checksum is of what has been written. It must be what the earlier ones leave of that of the quads.
-                sums.fill(Numbers::default());
-                add(record, head.counts, 1.0, &[], &mut sums);
-                let (own, mut found) = (checksum(&sums[..], |_| 1.0), checksum(quads, inverse));
-                record[..PANEL].copy_from_slice(cast_slice(&own.0));
-                found.add(&own.0, -1.0);
-                let of_own = (2 * CHUNK + 8) as f64 * ROUNDOFF * head.largest;
-                is_right &= agrees((&earlier, factors), chunk, found, 0.5 + of_own);
+                own.fill(Numbers::default());
+                add(&records[start..], counts, 1.0, &[], own);
+                let (of_own, mut found) = (checksum(own, |_| 1.0), checksum(quads, inverse));
+                records[start..][..PANEL].copy_from_slice(cast_slice(&of_own.0));
+                found.add(&of_own.0, -1.0);
+                let rounding = (2 * CHUNK + 8) as f64 * ROUNDOFF * largest;
+                is_right &= agrees((&earlier, factors), chunk, found, 0.5 + rounding);
+                for ((quad, predicted), own) in quads.iter_mut().zip(predicted.iter()).zip(own.iter()) {
+                    unmatched -= tile::fingerprint_of_quad(quad.quad());
+                    *quad = *predicted;
+                    quad.add(&own.0, 1.0);
+                }
 
                 let sizes = earlier.iter().zip(factors).map(|(it, by)| by.abs() * it.heads[chunk].largest);
-                let terms = sizes.chain([head.largest]).enumerate();
+                let terms = sizes.chain([largest]).enumerate();
                 let rounding = ROUNDOFF * terms.map(|(nth, size)| (2 * nth + 8) as f64 * size).sum::<f64>();
-                head.error = (0.5 + rounding).max(last.map_or(0.0, |it| it.error(chunk)));
-                heads.push(head);
+                let error = (0.5 + rounding).max(last.map_or(0.0, |it| it.error(chunk)));
+                heads.push(Head { start: start as u64, counts, largest, error });
             }
         },
     );
@@ -293,7 +230,7 @@ pub(crate) fn remainder(
         &[cast_slice(&heads), cast_slice(&seal)],
         &[&words, &records],
     );
-    is_right &= tile::fingerprint(cast_slice(&made.quads)) == made.sealed;
+    is_right &= unmatched.0 == 0;
     (is_right && last.is_none_or(Remainder::has_its_errors)).then_some(sheet).ok_or(Failure::Damaged)
 }
 

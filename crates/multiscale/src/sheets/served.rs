@@ -10,21 +10,22 @@ use tile::{Fingerprint, PANEL, QUAD, QUADS_IN_PANEL, QuadId, Square, Twofold};
 
 use super::index::start;
 use super::remainder::{Code, Remainder, agrees, checksum, combine};
-use super::{CHUNK, Index, Numbers, step};
+use super::{CHUNK, Index, Numbers, step, with_room_for};
 use crate::matrix::Errors;
 
 pub(super) const IDENTITY: [f64; PANEL] =
     [1.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0, 0.0, 1.0];
 
-/// For each level, what a rotation and a mixing add to the spectral norm of the error in the padding's share of a block (Lemma 28a).
+/// For each level, what a rotation and a mixing add to the spectral norm of the error in the padding's share of a block (Lemma 75).
 const PADDING_ERROR: f64 =
     64.0 * (ROTATION_ROUNDINGS + MIXING_ROUNDINGS + PANEL as f64) * f64::EPSILON + 128.0 * ORTHOGONALITY;
 
 /// What a point's centred matrix takes of each thing that is kept.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Mixture {
-    /// Of the remainders.
+    /// Of the remainders, for a sill of 1.
     factors: Vec<f64>,
+    sill: f64,
     /// Of the identity.
     noise: f64,
     /// Of the padding's share. Each precedent has a variance of 1 there, and so must the point.
@@ -45,11 +46,12 @@ impl Mixture {
         let factor = |nth: usize| {
             let later = precedents.iter().zip(coefficients).skip(nth + 1);
             let later = later.map(|(it, &coefficient)| Twofold::from(it.factors[nth]) * coefficient);
-            sill * (later.sum::<Twofold>() + coefficients[nth]).hi
+            (later.sum::<Twofold>() + coefficients[nth]).hi
         };
         let magnification = sill * coefficients.iter().map(|it| it.abs()).sum::<f64>();
         Self {
             factors: (0..precedents.len()).map(factor).collect(),
+            sill,
             noise,
             padding: 1.0 - noise - sill * coefficients.iter().sum::<f64>(),
             padding_error: (levels + 1) as f64 * PADDING_ERROR * (1.0 + noise + magnification),
@@ -83,19 +85,19 @@ pub(crate) struct Served {
     pub sheets: Vec<Arc<Sheet>>,
     pub mixture: Mixture,
     quads: Vec<Numbers>,
+    /// For those that are ready.
     notes: Vec<Note>,
+    /// Whether the others have been combined already, in steps.
+    are_combined: bool,
     is_right: bool,
 }
 
 impl Served {
-    /// The quads go into some `room`.
-    pub fn new(sheets: Vec<Arc<Sheet>>, mixture: Mixture, mut room: Vec<Numbers>) -> Self {
-        let count = Index::of(&sheets[0]).count();
-        graph::note_scratch(count.saturating_sub(room.capacity()) * size_of::<Numbers>());
-        room.clear();
-        room.reserve_exact(count);
-        let is_right = sheets.len() == mixture.factors.len() + 1;
-        Self { sheets, mixture, quads: room, notes: Vec::with_capacity(count), is_right }
+    /// The quads go into some `room`. If they `are_combined`, that has them as [`remainder`](super::remainder) left them.
+    pub fn new(sheets: Vec<Arc<Sheet>>, mixture: Mixture, room: Vec<Numbers>, are_combined: bool) -> Self {
+        let (count, is_right) = (Index::of(&sheets[0]).count(), sheets.len() == mixture.factors.len() + 1);
+        let (quads, notes) = (with_room_for(count, room), Vec::with_capacity(count));
+        Self { sheets, mixture, quads, notes, are_combined, is_right }
     }
 
     /// The room, unless a witness has disagreed or the errors have changed.
@@ -106,35 +108,39 @@ impl Served {
 
     /// Combines the quads before the `end`. Nothing if a witness has disagreed.
     fn combine(&mut self, end: usize) -> Option<()> {
-        let Self { sheets, mixture, quads, notes, is_right } = self;
-        let (index, factors, first) = (Index::of(&sheets[0]), &mixture.factors[..], quads.len());
+        let Self { sheets, mixture, quads, notes, are_combined, is_right } = self;
+        let (index, factors, first) = (Index::of(&sheets[0]), &mixture.factors[..], notes.len());
         let remainders = Vec::from_iter(sheets[1..].iter().map(|it| Remainder::of(it)));
-        let (last, sums) = (remainders.last()?, &mut [Numbers::default(); CHUNK]);
+        let (last, inverse) = (remainders.last()?, mixture.sill.recip());
         tile::vectorized(
             #[inline(always)]
             || {
                 for chunk in first / CHUNK..end.div_ceil(CHUNK) {
                     let own = chunk * CHUNK..(chunk + 1) * CHUNK;
-                    let (exponents, errors) = (&index.exponents[own.clone()], &last.errors[own.clone()]);
-                    combine(&remainders, factors, chunk, sums);
+                    let (exponents, errors) = (&index.exponents[own.clone()], &last.errors[own]);
+                    let quads = &mut quads.as_chunks_mut().0[chunk];
+                    if !*are_combined {
+                        combine((&remainders, factors), Some(remainders.len() - 1), chunk, quads);
+                    }
                     // Sixteen errors have a norm of four times the largest.
                     let error = (QUAD as f64 * last.error(chunk)) as f32 * (1.0 + 2.0 * f32::EPSILON);
-                    for ((sum, &exponent), &of_pair) in sums.iter().zip(exponents).zip(errors) {
-                        let mut quad = sum.times(step(exponent));
+                    for ((quad, &exponent), &of_pair) in quads.iter_mut().zip(exponents).zip(errors) {
+                        // Adding a zero takes the sign from one.
+                        let sum = std::mem::take(quad);
+                        quad.add(&sum.0, mixture.sill * step(exponent));
                         faults::expose(Place::Combined, &mut quad.0);
-                        let (seal, error) = (fingerprint(&quad), error * step(exponent) as f32);
-                        quads.push(quad);
+                        let (seal, error) = (fingerprint(quad), error * step(exponent) as f32);
                         notes.push(Note { seal, error, of_pair, exponent });
-                        std::hint::black_box(());
                     }
                     // They are sealed first, so that no moment is left in which they could change unseen.
-                    let found = checksum(std::hint::black_box(&quads[own]), |place| step(-exponents[place]));
+                    let found =
+                        checksum(std::hint::black_box(quads), |place| inverse * step(-exponents[place]));
                     *is_right &= agrees((&remainders, factors), chunk, found, 0.0);
                 }
             },
         );
         let new = |numbers: &[u32]| {
-            [first, quads.len()].map(|end| numbers.partition_point(|&it| (it as usize) < end))
+            [first, notes.len()].map(|end| numbers.partition_point(|&it| (it as usize) < end))
         };
         let ([a, b], [c, d]) = (new(index.diagonal), new(index.padded));
         let noise = index.diagonal[a..b].iter().map(|&number| (number, &IDENTITY, mixture.noise));
@@ -149,7 +155,7 @@ impl Served {
             note.seal += fingerprint(&witness);
             quad.add(std::hint::black_box(more), factor);
         }
-        faults::expose(Place::Served, bytemuck::cast_slice_mut(&mut quads[first..]));
+        faults::expose(Place::Served, bytemuck::cast_slice_mut(&mut quads[first..notes.len()]));
         is_right.then_some(())
     }
 
