@@ -118,6 +118,7 @@ impl<'a> Remainder<'a> {
 
     #[inline(always)]
     fn add(&self, chunk: usize, factor: f64, sums: &mut [Numbers; CHUNK]) {
+        self.heads.get(chunk + 4).into_iter().for_each(tile::prefetch);
         add(self.record(chunk), self.heads[chunk].counts, factor, self.record(chunk + 1), sums);
     }
 }
@@ -202,8 +203,8 @@ pub(crate) fn remainder(
                 found.add(&of_own.0, -1.0);
                 let rounding = (2 * CHUNK + 8) as f64 * ROUNDOFF * largest;
                 is_right &= agrees((&earlier, factors), chunk, found, 0.5 + rounding);
+                unmatched -= tile::fingerprint(cast_slice(quads));
                 for ((quad, predicted), own) in quads.iter_mut().zip(predicted.iter()).zip(own.iter()) {
-                    unmatched -= tile::fingerprint_of_quad(quad.quad());
                     *quad = *predicted;
                     quad.add(&own.0, 1.0);
                 }

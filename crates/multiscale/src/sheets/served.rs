@@ -12,6 +12,7 @@ use super::index::start;
 use super::remainder::{Code, Remainder, agrees, checksum, combine};
 use super::{CHUNK, Index, Numbers, step, with_room_for};
 use crate::matrix::Errors;
+use crate::matrix::pair::ALL;
 
 pub(super) const IDENTITY: [f64; PANEL] =
     [1.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0, 0.0, 1.0, 0.0, 0.0, 0.0, 0.0, 1.0];
@@ -124,14 +125,26 @@ impl Served {
                     }
                     // Sixteen errors have a norm of four times the largest.
                     let error = (QUAD as f64 * last.error(chunk)) as f32 * (1.0 + 2.0 * f32::EPSILON);
-                    for ((quad, &exponent), &of_pair) in quads.iter_mut().zip(exponents).zip(errors) {
+                    for (quad, &exponent) in quads.iter_mut().zip(exponents) {
                         // Adding a zero takes the sign from one.
                         let sum = std::mem::take(quad);
                         quad.add(&sum.0, mixture.sill * step(exponent));
                         faults::expose(Place::Combined, &mut quad.0);
-                        let (seal, error) = (fingerprint(quad), error * step(exponent) as f32);
-                        notes.push(Note { seal, error, of_pair, exponent });
                     }
+                    let mut seals = [Wrapping(0); CHUNK];
+                    for (seals, quads) in
+                        seals.as_chunks_mut().0.iter_mut().zip(bytemuck::cast_slice(&quads[..]))
+                    {
+                        tile::fingerprints(seals, quads, ALL);
+                    }
+                    notes.extend(itertools::izip!(seals, exponents, errors).map(
+                        |(seal, &exponent, &of_pair)| Note {
+                            seal,
+                            error: error * step(exponent) as f32,
+                            of_pair,
+                            exponent,
+                        },
+                    ));
                     // They are sealed first, so that no moment is left in which they could change unseen.
                     let found =
                         checksum(std::hint::black_box(quads), |place| inverse * step(-exponents[place]));
@@ -150,9 +163,9 @@ impl Served {
             let (quad, note) = (&mut quads[number as usize], &mut notes[number as usize]);
             // It is first done as its own witness.
             let mut witness = std::hint::black_box(*quad);
-            note.seal -= fingerprint(&witness);
+            note.seal -= tile::fingerprint(&witness.0);
             witness.add(more, factor);
-            note.seal += fingerprint(&witness);
+            note.seal += tile::fingerprint(&witness.0);
             quad.add(std::hint::black_box(more), factor);
         }
         faults::expose(Place::Served, bytemuck::cast_slice_mut(&mut quads[first..notes.len()]));
@@ -183,11 +196,6 @@ impl Served {
         }
         Some((notes.iter().map(|it| it.seal).sum(), errors))
     }
-}
-
-#[inline(always)]
-fn fingerprint(quad: &Numbers) -> Fingerprint {
-    tile::fingerprint_of_quad(quad.quad())
 }
 
 /// The matrix of one block's regressions.

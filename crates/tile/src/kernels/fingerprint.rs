@@ -14,12 +14,6 @@ pub fn fingerprint(numbers: &[f64]) -> Fingerprint {
     Family::current().run(Sum(numbers))
 }
 
-/// That of one quad, for code that is [vectorized](crate::vectorized) already.
-#[inline(always)]
-pub fn fingerprint_of_quad(quad: &Quad) -> Fingerprint {
-    sum(quad.as_flattened())
-}
-
 /// Writes the fingerprint of each quad of a square that the mask has.
 pub fn fingerprints(sums: &mut [Fingerprint; PANEL], quads: &[Quad; PANEL], mut mask: Mask) {
     crate::vectorized(
