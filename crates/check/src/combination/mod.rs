@@ -15,7 +15,7 @@ use covariance::Model;
 
 use self::density::{Density, SMOOTHNESSES, TERMS};
 pub use self::region::Region;
-use super::{MOST_STRETCH, ORTHOGONALITY, ROUNDOFF};
+use super::{ORTHOGONALITY, ROUNDOFF};
 
 /// The count of roundings in Lemma 74 allows for this many.
 pub const MOST_PRECEDENTS: usize = 40;
@@ -61,9 +61,9 @@ fn is_moderate(ratio: f64) -> bool {
 }
 
 /// The most by which `tr F` moves, if the nugget is put on the diagonal as if the basis were exactly orthogonal (Lemma 75). There are so
-/// many sites with the `padding`, and the `nugget` is the scaled one.
+/// many sites with the padding, and the `nugget` is the scaled one. The check multiplies it by `1 + m`.
 pub fn skew(padded: usize, nugget: f64) -> f64 {
-    MOST_STRETCH * nugget.max(1.0) * SKEW_OF_A_LEVEL * 4.0 / 3.0 * padded as f64
+    nugget.max(1.0) * SKEW_OF_A_LEVEL * 4.0 / 3.0 * padded as f64
 }
 
 /// A precedent is kept as a remainder: what is left of it once multiples of the earlier remainders are taken off. These are the factors
@@ -71,7 +71,7 @@ pub fn skew(padded: usize, nugget: f64) -> f64 {
 pub fn predictions(precedents: &[Field], region: &Region) -> Vec<Vec<f64>> {
     let Some(first) = precedents.first() else { return Vec::new() };
     let spectra = Spectra::new(&[], first, region).expect("a field is near itself");
-    let scale = |band: &Band| (band.weight / spectra.own.at(band.middle)).sqrt();
+    let scale = |band: &Band| (band.weight() / spectra.own.at(band.middle)).sqrt();
     let scales = Vec::from_iter(spectra.bands.iter().map(scale));
     let column = |field: &Field| {
         let density = field.density(first.range, region);
@@ -85,8 +85,15 @@ pub fn predictions(precedents: &[Field], region: &Region) -> Vec<Vec<f64>> {
 struct Band {
     middle: f64,
     half: f64,
-    /// A density of mean size 1 there moves `tr F` by at most this.
-    weight: f64,
+    /// Bounds on the mass of a density of 1 there, and on the [gain](Region::gain) of its waves.
+    measure: f64,
+    gain: f64,
+}
+
+impl Band {
+    fn weight(&self) -> f64 {
+        self.measure * self.gain
+    }
 }
 
 /// The spectral densities of a point and of its precedents, with the point's range as the unit of length.
@@ -96,8 +103,9 @@ pub struct Spectra {
     bands: Vec<Band>,
     /// Where the bands end.
     end: f64,
-    /// The most by which a mass of 1 beyond that end moves `tr F`.
+    /// The gains of the waves beyond that end, and of a constant.
     of_tail: f64,
+    of_constant: f64,
 }
 
 impl Spectra {
@@ -110,8 +118,8 @@ impl Spectra {
         }
         let density = |field: &Field| field.density(point.range, region);
         let (own, precedents) = (density(point), Vec::from_iter(precedents.iter().map(density)));
-        let gain = |x: f64| MOST_STRETCH * region.gain((&own, point.range), point.nugget, x);
-        let of_tail = MOST_STRETCH * region.sites as f64 / point.nugget;
+        let gain = |x: f64| region.gain((&own, point.range), point.nugget, x);
+        let of_tail = region.sites as f64 / point.nugget;
         let is_left =
             |x: f64| precedents.iter().chain([&own]).any(|it| it.beyond(x) > NEGLIGIBLE * point.nugget);
         let longest = precedents.iter().map(|it| it.squared_range).fold(1.0, f64::max);
@@ -119,32 +127,42 @@ impl Spectra {
         let (mut bands, mut ends) = (Vec::new(), [0.0, libm::scalbn(0.25, -libm::ilogb(longest))]);
         while bands.len() < MOST_BANDS && is_left(ends[0]) {
             let [low, high] = ends;
-            let weight = gain(high) * own.root(high) * (high - low);
-            bands.push(Band { middle: (low + high) / 2.0, half: (high - low) / 2.0, weight });
+            let (half, measure) = ((high - low) / 2.0, own.root(high) * (high - low));
+            bands.push(Band { middle: low + half, half, measure, gain: gain(high) });
             ends = [high, high + libm::scalbn(0.5, libm::ilogb(high))];
         }
-        Some(Self { own, precedents, bands, end: ends[0], of_tail })
+        let of_constant = gain(0.0);
+        Some(Self { own, precedents, bands, end: ends[0], of_tail, of_constant })
     }
 
     /// Coefficients that make the [lack](Self::lack) nearly least, once this `price` is added for each unit of their sizes.
     pub fn coefficients(&self, price: f64) -> Vec<f64> {
+        // The larger of the sums of the positive and of the negative errors is half of the sum of their sizes, plus half the size of their sum.
         let column = |density: &Density| {
-            Vec::from_iter(self.bands.iter().map(|band| band.weight * density.at(band.middle)))
+            let mut rows =
+                Vec::from_iter(self.bands.iter().map(|it| it.weight() * density.at(it.middle) / 2.0));
+            rows.push(rows.iter().sum());
+            rows
         };
         fit::least_sizes(&Vec::from_iter(self.precedents.iter().map(column)), &column(&self.own), price)
     }
 
     /// The most by which `tr F` moves, if the point's centred correlations are replaced by this combination of the precedents'
-    /// (Lemma 74). It holds for any attempt that passes its check.
+    /// (Lemma 74). The check multiplies it by `1 + m`.
     pub fn lack(&self, coefficients: &[f64]) -> f64 {
         assert_eq!(coefficients.len(), self.precedents.len());
         let terms = || std::iter::once((&-1.0, &self.own)).chain(coefficients.iter().zip(&self.precedents));
-        let in_band = |&Band { middle, half, weight }: &Band| {
+        let beyond = self.of_tail * terms().map(|(by, it)| by.abs() * it.beyond(self.end)).sum::<f64>();
+        let (mut up, mut down) = (beyond, beyond);
+        for &Band { middle, half, measure, gain } in &self.bands {
             let mut series = [0.0; TERMS];
             let error: f64 = terms().map(|(&by, it)| it.add_series(by, [middle, half], &mut series)).sum();
-            weight * (error + series.iter().zip(1..).map(|(it, k)| it.abs() / f64::from(k)).sum::<f64>())
-        };
-        let beyond: f64 = terms().map(|(by, it)| by.abs() * it.beyond(self.end)).sum();
-        self.bands.iter().map(in_band).sum::<f64>() + self.of_tail * beyond
+            let means = || series.iter().zip(1..).map(|(it, k)| it / f64::from(k));
+            let (size, mean) = (means().map(f64::abs).sum::<f64>(), means().step_by(2).sum::<f64>());
+            let [positive, negative] = [mean, -mean].map(|mean| measure * ((size + mean) / 2.0 + error));
+            up += gain * positive + self.of_constant * negative;
+            down += gain * negative + self.of_constant * positive;
+        }
+        if up > down { up } else { down }
     }
 }

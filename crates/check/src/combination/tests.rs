@@ -40,7 +40,7 @@ fn factor(sites: &Sites, model: &Model) -> SmallFactor {
     SmallFactor::new(SITES, SITES, |r, c| matrix.get(r, c)).unwrap()
 }
 
-/// What `tr F` moves by if the factor is exact, and the bound on that without its allowance for one that is not.
+/// What `tr F` moves by if the factor is exact, and the bound on that.
 fn trace_and_bound(sites: &Sites, point: &Model, precedents: &[Model], coefficients: &[f64]) -> [f64; 2] {
     let centred = |model: &Model| Covariance::new(&model.with("variance", point.sill())).centred().unwrap();
     let terms = std::iter::once((-1.0, point)).chain(coefficients.iter().copied().zip(precedents));
@@ -49,7 +49,7 @@ fn trace_and_bound(sites: &Sites, point: &Model, precedents: &[Model], coefficie
         |r, c| terms.iter().map(|(by, it)| by * it.at_squared_distance(sites.squared_distance(r, c))).sum();
     let factor = factor(sites, point);
     let trace: f64 = (0..SITES).map(|c| factor.solve((0..SITES).map(|r| entry(r, c)).collect())[c]).sum();
-    [trace.abs(), spectra(sites, point, precedents).lack(coefficients) / MOST_STRETCH]
+    [trace.abs(), spectra(sites, point, precedents).lack(coefficients)]
 }
 
 fn spectra(sites: &Sites, point: &Model, precedents: &[Model]) -> Spectra {
@@ -116,22 +116,44 @@ fn the_lack_is_nearly_reached_in_the_bands_and_beyond_them() {
     }
 }
 
-/// The series must bound the density between a band's ends, and not only at its middle.
+/// It must be so between a band's ends, and not only at its middle, where the first difference vanishes. Each wave is given the gain that is worst.
 #[test]
-fn a_difference_that_vanishes_at_the_middle_of_a_band_is_charged_there() {
-    let (_, sites, _) = &layouts()[0];
-    let [point, other] = [0.5, 0.9].map(|smoothness| Model::matern(1.0, 0.1, smoothness, 0.1));
-    for nth in [0, 1, 6, 30] {
-        let mut spectra = spectra(sites, &point, &[other]);
+fn the_lack_in_a_band_is_at_least_its_integral() {
+    let ((_, sites, _), [point, other]) =
+        (&layouts()[0], [0.5, 0.9].map(|it| Model::matern(1.0, 0.1, it, 0.1)));
+    for (nth, share) in iproduct!([0, 1, 6, 30], [1.0, 0.5, 2.0]) {
+        let (mut spectra, region) = (spectra(sites, &point, &[other]), Region::of(sites).unwrap());
         (spectra.bands, spectra.of_tail) = (vec![spectra.bands.swap_remove(nth)], 0.0);
-        let (Band { middle, half, weight }, densities) =
+        let (Band { middle, half, .. }, [own, other]) =
             (&spectra.bands[0], [&spectra.own, &spectra.precedents[0]]);
-        let by = densities[0].at(*middle) / densities[1].at(*middle);
-        let places = (0..200).map(|nth| middle + half * (f64::from(nth) - 99.5) / 100.0);
-        let integral = weight
-            * places.map(|x| (densities[0].at(x) - by * densities[1].at(x)).abs()).sum::<f64>()
-            / 200.0;
-        assert!((1.0..1.5).contains(&(spectra.lack(&[by]) / integral)), "band {nth}");
+        let (by, gain) = (share * own.at(*middle) / other.at(*middle), |x| region.gain((own, 0.1), 0.1, x));
+        let moved = |sign: f64| {
+            let places = (0..200).map(|nth| middle + half * (f64::from(nth) - 99.5) / 100.0);
+            let differences = places.map(|x| (x, sign * (own.at(x) - by * other.at(x))));
+            differences.map(|(x, it)| (it * gain(x)).max(-it * gain(0.0)) * half / 100.0).sum::<f64>()
+        };
+        let ratio = spectra.lack(&[by]) / moved(1.0).max(moved(-1.0));
+        assert!((1.0..1.5).contains(&ratio), "band {nth}, {share}: {ratio}");
+    }
+}
+
+/// The point is its own precedent. Its terms cancel exactly, but another's might only seem to.
+#[test]
+fn the_lack_grows_with_the_terms_that_cancel_in_it() {
+    let ((_, sites, _), point) = (&layouts()[0], Model::matern(1.0, 0.1, 0.5, 0.1));
+    let spectra = Spectra { of_tail: 0.0, ..spectra(sites, &point, &[point]) };
+    assert!(spectra.lack(&[1.0]) > 200.0 * ROUNDOFF * spectra.lack(&[0.0]));
+}
+
+/// Every entry of each rotation's and each mixing's `RR' - I` is as large as passes its test, and the column is the one that feels that most.
+#[test]
+fn the_skew_covers_a_column_at_each_level() {
+    for nugget in [1e-3, 1.9] {
+        let of_level = |level: i32| {
+            let (columns, square) = (0.75 * 4096.0 / 4_f64.powi(level), f64::max(1.0 / nugget, 1.0));
+            columns * nugget * square * f64::from(level + 1) * (16.0 + 32.0) * ORTHOGONALITY
+        };
+        assert!((1.0..1.5).contains(&(skew(4096, nugget) / (0..4).map(of_level).sum::<f64>())));
     }
 }
 

@@ -32,13 +32,15 @@ const PRECEDENTS: [usize; 2] = [16, 28];
 // Errors are in shares of the tolerance.
 
 /// A point is served if what its combination lacks, and its precedents' errors, take at most this.
-const MOST_SHARE: f64 = 0.25;
+const MOST_SHARE: f64 = 0.45;
+/// The check multiplies what it lacks by about this, which is `1 + m`.
+const STRETCH: f64 = 1.1;
 /// The remainders are rounded so as to take about this, for each unit of the coefficients' sizes.
 const FOR_STEPS: f64 = 0.006;
 /// The precedents' expansions aim at this part of the error that the pilot allows.
 const FOR_EXPANSIONS: f64 = 0.15;
 /// If the rounding of an ordinary point's traces takes more, then few combinations would have room for it.
-const MOST_ROUNDING: f64 = 0.04;
+const MOST_ROUNDING: f64 = 0.02;
 
 /// No series begins before this place in the fit.
 const FIRST_POINT: u64 = 18;
@@ -94,7 +96,8 @@ fn fields(precedents: impl Iterator<Item = Model>) -> Option<Vec<Field>> {
     precedents.map(|model| Field::of(&model)).collect()
 }
 
-/// For the check: the most by which an attempt's combination moves `tr F`, beside the errors that come with the regressions' sums.
+/// For the check: the most by which an attempt's combination moves `tr F`, over `1 + m`. The errors of its precedents come with the
+/// regressions' sums.
 pub(crate) fn error(setup: &Setup, order: &Ordered, sites: &Sites) -> f64 {
     let Some(combination) = &setup.combination else { return 0.0 };
     let lack = || {
@@ -158,8 +161,8 @@ impl Series {
         let (point, mut fields) = (Field::of(&model)?, fields(models.iter().copied())?);
         let spectra = Spectra::new(&fields, &point, region).filter(|_| fields.len() <= most)?;
         let mut coefficients = spectra.coefficients(self.price);
-        let mut error =
-            spectra.lack(&coefficients) + self.price * coefficients.iter().map(|it| it.abs()).sum::<f64>();
+        let mut error = STRETCH * spectra.lack(&coefficients)
+            + self.price * coefficients.iter().map(|it| it.abs()).sum::<f64>();
         let is_served = error <= allowed;
         if !is_served {
             if fields.len() == most || self.price > allowed {
@@ -254,9 +257,12 @@ impl Attempt {
             .and_then(combine)
             .or_else(begin)?;
         let tuning = tuning.with_combination(error / tolerance);
+        setup.combination = Some(Arc::new(combination.into()));
         let budget =
             self.choose_predictors(setup, sites, |setup, kept_for| choose(Some(tuning), setup, kept_for));
-        setup.combination = (self::basis(setup) == Some(basis)).then(|| Arc::new(combination.into()));
+        if self::basis(setup) != Some(basis) {
+            setup.combination = None;
+        }
         Some(budget)
     }
 }
