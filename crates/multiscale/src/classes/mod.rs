@@ -25,7 +25,8 @@
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
-//! If the check misses, a [second pass](add_second_pass) may take its images through the same classes again.
+//! A point that is [served](crate::serving) from earlier ones alone has no `Band` and no `Bands`. If the check misses,
+//! a [second pass](add_second_pass) may take its images through the same classes again.
 //!
 //! Vectors have a vector to a row, the data first. In the wavelet basis they are cut into [tiers](super::tiers) of spans.
 
