@@ -27,8 +27,6 @@ use super::memory::{Account, Cache};
 
 /// A fit that stays away for this long has lost its gang too.
 const FORGOTTEN: Duration = Duration::from_secs(120);
-/// A member may hold this many times its share of the sheets, since it has copies too, and some sites take more than others.
-const UNEVENNESS: f64 = 1.25;
 /// Of a fit's present and former members, so many are asked for its sheets.
 const MOST_MEMBERS: usize = 256;
 
@@ -124,17 +122,10 @@ impl ForRun {
         act(of_fit)
     }
 
-    /// This member's part of the work.
-    fn share(&self) -> f64 {
-        let Run { gang, shares, width, .. } = &self.run;
-        let place = gang.iter().position(|&member| member == self.shelves.endpoint.me());
-        let all: f64 = shares.iter().copied().map(f64::from).sum();
-        place.and_then(|place| shares.get(place)).map_or(1.0 / *width as f64, |&own| f64::from(own) / all)
-    }
-
+    /// Shares change with the members' speeds, which must change no bit. So this takes the mean one, and only real want counts beyond that.
     fn has_room_for(&self, bytes: u64) -> bool {
         let (Shelves { stock, account, .. }, fit) = (&*self.shelves, self.run.fit);
-        let own = (bytes as f64 * self.share() * UNEVENNESS) as u64;
+        let own = bytes / self.run.width as u64;
         let is_cramped = stock.lock().0.get(&fit).is_some_and(|it| it.is_cramped);
         let of_others = stock.lock().bytes_of_others(fit, Instant::now());
         !is_cramped && own + of_others + account.reserved_bytes() <= account.capacity
