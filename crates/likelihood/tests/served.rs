@@ -173,7 +173,7 @@ fn it_has_the_same_bits_on_any_gang_whatever_that_has_kept_or_loses() {
     }
 }
 
-/// Only the upper levels are fetched. They are the only ones with pairs that are rounded to be sent.
+/// The finest level is never fetched.
 #[test]
 fn a_node_fetches_what_is_dear_to_make_again_and_keeps_all_that_it_has_made() {
     let fit = Fit::usual();

@@ -28,7 +28,7 @@ pub(super) struct Precedents {
     /// Of the point, scaled.
     sill_and_noise: [f64; 2],
     matrices: Vec<OnceLock<Matrix>>,
-    /// By part: the dear ones that the shelf lacked, until they are read.
+    /// By part: those of the shared levels that the shelf lacked, until they are read.
     restored: Mutex<FxHashMap<usize, Sheets>>,
     /// Room for the quads of a part, which one task leaves to the next.
     rooms: Mutex<Vec<Vec<Numbers>>>,

@@ -54,8 +54,12 @@ impl Server<'_> {
         let mut sheets = precedents.first_of(number, precedents.shelf.sheets(number));
         if count(&sheets) < precedents.earlier() {
             sheets = match part {
-                Part::Patch(patch) if !self.is_dear(part) => self.restore_patch(patch, sheets, workspace)?,
-                _ => self.restore_dear(part, workspace)?,
+                Part::Patch(patch) if context.shape.level_of(patch).0 < FIRST_SHARED => self.restore_patch(
+                    patch,
+                    if self.is_dear(part) { self.fetch(part) } else { sheets },
+                    workspace,
+                )?,
+                _ => self.restore_shared(part, workspace)?,
             };
         }
         if let Some(matrix) = precedents.newest().filter(|_| count(&sheets) == precedents.earlier()) {
@@ -93,8 +97,9 @@ impl Server<'_> {
         }
     }
 
+    /// Level 1 has a quarter of the bytes, but takes over twice as long to make again as the finest. Those above may take minutes.
     fn is_dear(self, part: Part) -> bool {
-        !matches!(part, Part::Patch(patch) if self.context.shape.level_of(patch).0 < FIRST_SHARED)
+        !matches!(part, Part::Patch(patch) if self.context.shape.level_of(patch).0 == 0)
     }
 
     fn home(self, part: Part) -> usize {
@@ -123,8 +128,9 @@ impl Server<'_> {
         Ok(sheets)
     }
 
-    /// The same for a dear part. All those of its node stand on much the same pairs, so they are restored together.
-    fn restore_dear(self, part: Part, workspace: &mut Workspace) -> Result<Sheets, Failure> {
+    /// The same for a part of a shared level, which is first asked for. All those of its node stand on much the same pairs, so they
+    /// are restored together.
+    fn restore_shared(self, part: Part, workspace: &mut Workspace) -> Result<Sheets, Failure> {
         let (Self { context, precedents }, node) = (self, self.home(part));
         let (shape, mut restored) = (&context.shape, precedents.restored());
         if let Some(sheets) = restored.remove(&self.number(part)) {

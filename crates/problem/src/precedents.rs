@@ -96,8 +96,8 @@ pub trait Shelf: fmt::Debug + Send + Sync {
     /// Those that this node has of a part.
     fn sheets(&self, part: usize) -> Vec<Arc<Sheet>>;
 
-    /// Takes these in place of those. A part `is_dear` if it stands on the sites of many nodes, so that one node would take minutes
-    /// to make it again. Another node should then have a copy.
+    /// Takes these in place of those. If a part `is_dear` to make again, another node should have a copy. Those are nearly half of
+    /// all bytes.
     fn keep(&self, part: usize, sheets: Vec<Arc<Sheet>>, is_dear: bool);
 
     /// Asks other nodes for a dear part. Its sheets should have these `names`, but the first few of them are of use too.

@@ -8,7 +8,7 @@ use super::Shelves;
 use crate::records;
 
 /// A member may hold this many times its share of the sheets, since it has copies too, and some sites take more than others.
-const UNEVENNESS: f64 = 1.25;
+const UNEVENNESS: f64 = 1.5;
 /// However much memory a member has. So a large dataset on few nodes has no precedents, which would take several times its runs' memory.
 const MOST_ON_A_MEMBER: u64 = 3 << 29;
 /// The members' memories are read this seldom, since the fit's gang waits meanwhile.
