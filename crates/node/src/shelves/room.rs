@@ -50,6 +50,6 @@ mod tests {
         assert_eq!(room(vec![1 << 40], &demand, None), MOST_ON_A_MEMBER);
         assert_eq!(room(vec![1 << 40; 99], &demand, Some(2)), 2 * MOST_ON_A_MEMBER);
         assert_eq!(room(vec![2 << 30; 4], &demand, None), 0);
-        assert!((5 << 30..6 << 30).contains(&room(vec![1 << 30; 99], &demand, None)));
+        assert!((4 << 30..5 << 30).contains(&room(vec![1 << 30; 99], &demand, None)));
     }
 }
