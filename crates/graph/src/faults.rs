@@ -43,6 +43,8 @@ pub enum Place {
     Combined,
     /// Such quads, as they lie until they are read.
     Served,
+    /// The coefficients of a combination, as they are chosen.
+    Coefficients,
 }
 
 #[cfg(feature = "testing")]

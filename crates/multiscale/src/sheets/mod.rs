@@ -8,6 +8,8 @@ mod record;
 mod remainder;
 mod sections;
 mod served;
+#[cfg(test)]
+mod tests;
 
 use bytemuck::{Pod, Zeroable};
 use tile::{PANEL, Quad};
