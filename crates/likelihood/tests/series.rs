@@ -10,7 +10,7 @@ use covariance::Model;
 use covariance::simulate::Case;
 use likelihood::faults::{self, Place};
 use likelihood::precedents::{Sheet, Shelf, Unlimited};
-use likelihood::{Answer, Attempt, Predictors, Problem, Request, Verdict};
+use likelihood::{Answer, Attempt, Problem, Request, Verdict};
 
 const SITES: usize = 20_000;
 
@@ -18,7 +18,6 @@ const SITES: usize = 20_000;
 struct Fit {
     problem: Problem,
     trial: Trial,
-    predictors: Predictors,
     /// From the first on.
     answers: Vec<Answer>,
 }
@@ -26,7 +25,12 @@ struct Fit {
 /// The `nth` point. All are near the first.
 fn point(nth: usize) -> Request {
     let factor = |by: f64, turn: usize| 1.0 + by * ((turn * nth) as f64).sin();
-    far_field(Model::matern(factor(0.1, 1), 0.3 * factor(0.01, 2), 0.6 * factor(0.002, 3), 0.05 * factor(0.1, 4)))
+    far_field(Model::matern(
+        factor(0.1, 1),
+        0.3 * factor(0.01, 2),
+        0.6 * factor(0.002, 3),
+        0.3 * factor(0.1, 4),
+    ))
 }
 
 impl Fit {
@@ -34,7 +38,7 @@ impl Fit {
         let problem = drawn(Case::Medium, point(0).model, SITES);
         let trial = Trial { shelves: vec![Arc::new(Unlimited::default())], ..Trial::on(1) };
         let first = trial.answer(&problem, Attempt::first(point(0), SITES));
-        let mut fit = Self { problem, trial, predictors: first.predictors.clone().unwrap(), answers: vec![first] };
+        let mut fit = Self { problem, trial, answers: vec![first] };
         for nth in 1..=8 {
             let answer = fit.answer(fit.after(&fit.answers[nth - 1], point(nth)).with_precedents());
             assert_eq!(answer.has_precedents, nth > 6, "point {nth}");
@@ -49,8 +53,12 @@ impl Fit {
     }
 
     fn following(&self, seq: u64, earlier: &Answer, request: Request) -> Attempt {
-        let mut attempt = Attempt::first(request, SITES).learning_from(seq, earlier.experience.as_ref().unwrap());
-        assert!(attempt.supply_predictors(self.predictors.clone()));
+        self.supplied(Attempt::first(request, SITES).learning_from(seq, earlier.experience.as_ref().unwrap()))
+    }
+
+    fn supplied(&self, mut attempt: Attempt) -> Attempt {
+        let mut kept = self.answers.iter().filter_map(|it| it.predictors.clone());
+        assert!(attempt.wanted_predictors().is_none() || kept.any(|it| attempt.supply_predictors(it)));
         attempt
     }
 
@@ -79,7 +87,8 @@ fn only_a_long_fit_of_single_values_with_room_has_any() {
     assert_eq!(fit.lack(fit.following(10, &fit.answers[6], point(7)).with_precedents()), 0.0);
     assert_eq!(fit.lack(fit.next().with_room_for_precedents(SITES, u64::MAX)), 0.0);
     assert_eq!(fit.lack(fit.next().with_room_for_precedents(1 << 20, 1 << 30)), 0.0);
-    let with_gradient = fit.after(&fit.answers[8], Request { gradient: vec![1], ..point(8) }).with_precedents();
+    let with_gradient =
+        fit.after(&fit.answers[8], Request { gradient: vec![1], ..point(8) }).with_precedents();
     // A point that is not its fit's only one has no room. What the one before it has set would be forgotten, and so it is after a gradient.
     for answer in [with_gradient, fit.after(&fit.answers[7], point(9))].map(|it| fit.answer(it)) {
         assert!(!answer.has_precedents && !fit.goes_on(&answer, 10));
@@ -92,7 +101,8 @@ fn the_last_point_has_the_same_bits_again_and_despite_a_flipped_coefficient() {
     let again = fit.answer(fit.after(&fit.answers[8], point(8)).with_precedents());
     assert_eq!((again.checksum, again.loglik), (fit.answers[8].checksum, fit.answers[8].loglik));
     // Only the variance is new, so it is served.
-    let served = || fit.after(&fit.answers[8], far_field(point(8).model.with("variance", 1.0))).with_precedents();
+    let served =
+        || fit.after(&fit.answers[8], far_field(point(8).model.with("variance", 1.0))).with_precedents();
     let is_first = Cell::new(true);
     let flip = move |place, numbers: &mut [f64]| {
         if place == Place::Coefficients && is_first.replace(false) {
@@ -121,12 +131,13 @@ impl Shelf for Cramped {
 fn a_series_ends_with_damage_or_with_a_node_that_cannot_serve_it() {
     let fit = Fit::new();
     let cramped = evaluation(&fit.problem, &fit.next().with_shelf(Arc::new(Cramped)), 1).foregone();
-    let spoil = |place, numbers: &mut [f64]| numbers.iter_mut().take(usize::from(place == Place::Served)).for_each(|it| *it *= 1.001);
+    let spoil = |place, numbers: &mut [f64]| {
+        numbers.iter_mut().take(usize::from(place == Place::Served)).for_each(|it| *it *= 1.001)
+    };
     let damaged = faults::with(spoil, || fit.trial.run(&fit.problem, fit.next(), ()).unwrap().0);
     for verdict in [cramped.unwrap(), damaged] {
-        let Verdict::Again(mut next) = verdict else { panic!("it ended in {verdict:?}") };
-        assert!(next.supply_predictors(fit.predictors.clone()));
-        let answer = fit.answer(next);
+        let Verdict::Again(next) = verdict else { panic!("it ended in {verdict:?}") };
+        let answer = fit.answer(fit.supplied(next));
         assert!(!answer.has_precedents && !fit.goes_on(&answer, 9) && !fit.goes_on(&answer, 10));
     }
 }

@@ -255,7 +255,9 @@ impl Attempt {
             before = before.interrupted();
         }
         let passed = passed.filter(|it| it.sites >= FEWEST_SITES || had_room);
-        let after = passed.filter(|it| Field::of(&it.setup.model).is_some()).map(|it| before.clone().after(it, had_room));
+        let after = passed
+            .filter(|it| Field::of(&it.setup.model).is_some())
+            .map(|it| before.clone().after(it, had_room));
         [before, after.unwrap_or_default()]
     }
 
@@ -271,7 +273,8 @@ impl Attempt {
         let is_served = self.overrides.is_served;
         // Only a try that lacked memory, or was stuck, is followed by one with the same bits. After any other, the next is ordinary.
         let is_first = self.accuracy.nth == 0 && most > 0 && (history.stay.is_some() || is_served);
-        let is_plain = setup.gradient.is_empty() && setup.merged.is_none() && self.teaches(setup, sites.len());
+        let is_plain =
+            setup.gradient.is_empty() && setup.merged.is_none() && self.teaches(setup, sites.len());
         let (tuning, guess) = self.tuning().zip(setup.guess).filter(|_| is_first && is_plain)?;
         let (basis, region, tolerance) =
             (basis(setup)?, Region::of(sites)?, tuning.tolerance(sites.len(), guess)?);
@@ -315,7 +318,11 @@ mod tests {
     fn no_series_begins_far_off_near_the_end_in_debt_or_where_rounding_leaves_no_room() {
         let ready = || History { stay: Some((POINT(0.1), SETTLED)), change: 5.0, ..History::default() };
         assert!(ready().may_begin(FIRST_POINT, &POINT(0.2)) && !ready().may_begin(FIRST_POINT, &POINT(0.3)));
-        let others = [History { change: 0.1, ..ready() }, History { rounding: 0.04, ..ready() }, ready().interrupted()];
+        let others = [
+            History { change: 0.1, ..ready() },
+            History { rounding: 0.04, ..ready() },
+            ready().interrupted(),
+        ];
         assert!(!others.iter().any(|it| it.may_begin(FIRST_POINT, &POINT(0.1))));
     }
 

@@ -31,18 +31,22 @@ fn served(step: f64, factor: f64) -> [f64; 2] {
         for quad in 0..CHUNK {
             made.quads[quad] = Numbers([entry(nth, quad); PANEL]);
             made.errors[quad] = Errors { expansions: step * f64::from(nth == 1), rounding: 0.0 };
-            made.sealed += tile::fingerprint_of_quad(made.quads[quad].quad());
+            made.sealed += tile::fingerprint(&made.quads[quad].0);
         }
         let before = Vec::from_iter(sheets.iter().map(|sheet| &**sheet));
         sheets.push(Arc::new(remainder(0, &before, factors, &mut made).unwrap()));
     }
-    let combination = Combination { precedents, coefficients: COEFFICIENTS.into(), sets_the_last: false, rounding: 0.0 };
+    let combination =
+        Combination { precedents, coefficients: COEFFICIENTS.into(), sets_the_last: false, rounding: 0.0 };
     let mut served = Served::new(sheets, Mixture::new(&combination, [SILL, 0.0], 0), Vec::new(), false);
     let of_square = |nth: usize| {
         let mut square = BLANK;
         let (_, errors) = served.square(nth, &mut square).unwrap();
         let off = |bit: usize| {
-            let terms = COEFFICIENTS.iter().enumerate().map(|(it, &by)| Twofold::product_of(by, entry(it, nth * PANEL + bit)));
+            let terms = COEFFICIENTS
+                .iter()
+                .enumerate()
+                .map(|(it, &by)| Twofold::product_of(by, entry(it, nth * PANEL + bit)));
             (terms.sum::<Twofold>() * SILL - square[bit / QUAD * QUAD][bit % QUAD * QUAD]).hi
         };
         let norm = (0..PANEL).map(|bit| PANEL as f64 * off(bit).powi(2)).sum::<f64>().sqrt();
