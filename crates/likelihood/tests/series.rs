@@ -39,9 +39,9 @@ impl Fit {
         let trial = Trial { shelves: vec![Arc::new(Unlimited::default())], ..Trial::on(1) };
         let first = trial.answer(&problem, Attempt::first(point(0), SITES));
         let mut fit = Self { problem, trial, answers: vec![first] };
-        for nth in 1..=8 {
+        for nth in 1..=5 {
             let answer = fit.answer(fit.after(&fit.answers[nth - 1], point(nth)).with_precedents());
-            assert_eq!(answer.has_precedents, nth > 6, "point {nth}");
+            assert_eq!(answer.has_precedents, nth > 3, "point {nth}");
             fit.answers.push(answer);
         }
         fit
@@ -76,33 +76,33 @@ impl Fit {
     }
 
     fn next(&self) -> Attempt {
-        self.after(&self.answers[8], point(9)).with_precedents()
+        self.after(&self.answers[5], point(6)).with_precedents()
     }
 }
 
 #[test]
 fn only_a_long_fit_of_single_values_with_room_has_any() {
     let fit = Fit::new();
-    assert!(fit.goes_on(&fit.answers[6], 7) && fit.goes_on(&fit.answers[8], 9));
-    assert_eq!(fit.lack(fit.following(10, &fit.answers[6], point(7)).with_precedents()), 0.0);
+    assert!(fit.goes_on(&fit.answers[3], 4) && fit.goes_on(&fit.answers[5], 6));
+    assert_eq!(fit.lack(fit.following(10, &fit.answers[3], point(4)).with_precedents()), 0.0);
     assert_eq!(fit.lack(fit.next().with_room_for_precedents(SITES, u64::MAX)), 0.0);
     assert_eq!(fit.lack(fit.next().with_room_for_precedents(1 << 20, 1 << 30)), 0.0);
     let with_gradient =
-        fit.after(&fit.answers[8], Request { gradient: vec![1], ..point(8) }).with_precedents();
+        fit.after(&fit.answers[5], Request { gradient: vec![1], ..point(5) }).with_precedents();
     // A point that is not its fit's only one has no room. What the one before it has set would be forgotten, and so it is after a gradient.
-    for answer in [with_gradient, fit.after(&fit.answers[7], point(9))].map(|it| fit.answer(it)) {
-        assert!(!answer.has_precedents && !fit.goes_on(&answer, 10));
+    for answer in [with_gradient, fit.after(&fit.answers[4], point(6))].map(|it| fit.answer(it)) {
+        assert!(!answer.has_precedents && !fit.goes_on(&answer, 7));
     }
 }
 
 #[test]
 fn the_last_point_has_the_same_bits_again_and_despite_a_flipped_coefficient() {
     let fit = Fit::new();
-    let again = fit.answer(fit.after(&fit.answers[8], point(8)).with_precedents());
-    assert_eq!((again.checksum, again.loglik), (fit.answers[8].checksum, fit.answers[8].loglik));
+    let again = fit.answer(fit.after(&fit.answers[5], point(5)).with_precedents());
+    assert_eq!((again.checksum, again.loglik), (fit.answers[5].checksum, fit.answers[5].loglik));
     // Only the variance is new, so it is served.
     let served =
-        || fit.after(&fit.answers[8], far_field(point(8).model.with("variance", 1.0))).with_precedents();
+        || fit.after(&fit.answers[5], far_field(point(5).model.with("variance", 1.0))).with_precedents();
     let is_first = Cell::new(true);
     let flip = move |place, numbers: &mut [f64]| {
         if place == Place::Coefficients && is_first.replace(false) {
@@ -138,6 +138,6 @@ fn a_series_ends_with_damage_or_with_a_node_that_cannot_serve_it() {
     for verdict in [cramped.unwrap(), damaged] {
         let Verdict::Again(next) = verdict else { panic!("it ended in {verdict:?}") };
         let answer = fit.answer(fit.supplied(next));
-        assert!(!answer.has_precedents && !fit.goes_on(&answer, 9) && !fit.goes_on(&answer, 10));
+        assert!(!answer.has_precedents && !fit.goes_on(&answer, 6) && !fit.goes_on(&answer, 7));
     }
 }

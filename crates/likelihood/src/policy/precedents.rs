@@ -2,9 +2,9 @@
 //!
 //! A *series* of precedents belongs to one basis and its kept predictors, and ends with them. While it lasts, a point is served if the
 //! bound on its combination leaves room for the rest of the check, and otherwise it sets a precedent. To set one costs about as much as
-//! to be served saves, and the first dozen points set one each. So a fit begins a series only once it has shown that it is long, stays in
-//! one place, and is far from its end.
-//! `journal/decisions/combinations.md` has the measurements behind the constants.
+//! to be served saves, and the first dozen points set one each. So a fit begins a series only once it has shown that it is long, keeps
+//! its basis, and is far from its end.
+//! `journal/decisions/combined-covariances.md` has the measurements behind the constants.
 
 use std::sync::Arc;
 
@@ -22,7 +22,6 @@ use tile::{Sealed, checksum_of};
 
 use super::attempt::Attempt;
 use super::budget::allowed_by_pilot;
-use super::distance::distance;
 use super::experience::Lesson;
 use super::tuning::{Choice, Passed, Tuning};
 use crate::report::Reason;
@@ -51,10 +50,8 @@ const USUAL_MAGNIFICATION: f64 = 3.0;
 
 /// No series begins unless this many points have come before the last.
 const FIRST_POINT: u64 = 18;
-/// Nor before so many in a row have each been the fit's only point, have had no gradient, and have stayed within the next [`distance`] of
-/// the first of them.
-const SETTLED: u32 = 6;
-const NEAR: f64 = 0.9;
+/// Nor before so many in a row have had the same basis and predictors. Each must have been the fit's only point, and had no gradient.
+const SETTLED: u32 = 3;
 /// Nor once the log-likelihood changes by less than this from point to point, since a search then soon ends.
 const LEAST_CHANGE: f64 = 1.0;
 /// A change counts this much less at each later point.
@@ -73,8 +70,8 @@ const WAIT: f64 = 30.0;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct History {
     series: Option<Series>,
-    /// A recent point, and how many in a row have been [near](NEAR) it. Nothing if the last could not have had precedents.
-    stay: Option<(Model, u32)>,
+    /// The last point's [`basis`], and how many in a row have had that. Nothing if it could not have had precedents.
+    stay: Option<(Option<u64>, u32)>,
     /// The last log-likelihood, and the largest of its recent changes.
     loglik: f64,
     change: f64,
@@ -130,10 +127,9 @@ pub(super) fn investment(setup: &Setup) -> f64 {
 impl History {
     /// The same after an attempt that has `passed`, and that had room for precedents or not.
     fn after(self, &Passed { setup, checked, spending, .. }: &Passed, had_room: bool) -> Self {
-        let stay = self.stay.filter(|(centre, _)| distance(centre, &setup.model) <= NEAR);
-        let stay = stay.map_or((setup.model, 1), |(centre, count)| (centre, count.saturating_add(1)));
+        let count = self.stay.filter(|it| it.0 == basis(setup)).map_or(0, |it| it.1);
         let next = Self {
-            stay: (had_room && setup.gradient.is_empty()).then_some(stay),
+            stay: (had_room && setup.gradient.is_empty()).then_some((basis(setup), count.saturating_add(1))),
             loglik: checked.loglik,
             change: (checked.loglik - self.loglik).abs().max(FADING * self.change),
             ..self
@@ -158,11 +154,10 @@ impl History {
         Self { series: None, debt: self.debt.max(MOST_DEBT + FORGIVEN * WAIT), ..self }
     }
 
-    /// Whether a series may begin at a point that follows evaluation `seq`.
-    fn may_begin(&self, seq: u64, model: &Model) -> bool {
-        let is_settled = |(centre, count): (Model, u32)| count >= SETTLED && distance(&centre, model) <= NEAR;
+    /// Whether a series may begin in this `basis`, at a point that follows evaluation `seq`.
+    fn may_begin(&self, seq: u64, basis: u64) -> bool {
         seq >= FIRST_POINT
-            && self.stay.is_some_and(is_settled)
+            && self.stay.is_some_and(|it| it.0 == Some(basis) && it.1 >= SETTLED)
             && self.change >= LEAST_CHANGE
             && self.rounding <= MOST_ROUNDING
             && self.debt <= MOST_DEBT
@@ -192,7 +187,9 @@ impl Series {
                 return None;
             }
             coefficients.fill(0.0);
-            (coefficients.push(1.0), models.push(model), fields.push(point));
+            coefficients.push(1.0);
+            models.push(model);
+            fields.push(point);
             error = self.price;
         }
         let [expansions, rounding] = self.aims;
@@ -283,8 +280,7 @@ impl Attempt {
         let begin = || {
             let aims = [FOR_EXPANSIONS * allowed_by_pilot(sites.len(), guess), FOR_STEPS * tolerance];
             let price = (history.rounding + 2.0 * FOR_STEPS) * tolerance;
-            let may_begin =
-                most >= PRECEDENTS[0] && history.may_begin(self.progress.lesson?.seq, &setup.model);
+            let may_begin = most >= PRECEDENTS[0] && history.may_begin(self.progress.lesson?.seq, basis);
             combine(may_begin.then_some(&Series { basis, points: Vec::new(), aims, price })?)
         };
         let series = history.series.as_ref().filter(|it| it.basis == basis || is_served);
@@ -315,15 +311,15 @@ mod tests {
     const POINT: fn(f64) -> Model = |range| Model::matern(1.0, range, 0.5, 0.1);
 
     #[test]
-    fn no_series_begins_far_off_near_the_end_in_debt_or_where_rounding_leaves_no_room() {
-        let ready = || History { stay: Some((POINT(0.1), SETTLED)), change: 5.0, ..History::default() };
-        assert!(ready().may_begin(FIRST_POINT, &POINT(0.2)) && !ready().may_begin(FIRST_POINT, &POINT(0.3)));
+    fn no_series_begins_in_a_new_basis_near_the_end_in_debt_or_where_rounding_leaves_no_room() {
+        let ready = || History { stay: Some((Some(7), SETTLED)), change: 5.0, ..History::default() };
+        assert!(ready().may_begin(FIRST_POINT, 7) && !ready().may_begin(FIRST_POINT, 8));
         let others = [
             History { change: 0.1, ..ready() },
             History { rounding: 0.04, ..ready() },
             ready().interrupted(),
         ];
-        assert!(!others.iter().any(|it| it.may_begin(FIRST_POINT, &POINT(0.1))));
+        assert!(!others.iter().any(|it| it.may_begin(FIRST_POINT, 7)));
     }
 
     #[test]
