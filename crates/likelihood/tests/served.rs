@@ -22,7 +22,7 @@ const NODES: usize = 3;
 /// More parts than there are.
 const PARTS: usize = 200;
 
-/// A node's shelf. It fetches from whichever other has most.
+/// A node's shelf. It fetches a dear part from whichever other has most of it.
 #[derive(Debug)]
 struct Linked(Arc<Unlimited>, Vec<Arc<Unlimited>>);
 
@@ -35,8 +35,8 @@ impl Shelf for Linked {
         self.0.keep(part, sheets, is_dear);
     }
 
-    fn fetch(&self, part: usize, _: &[u64]) -> Vec<Arc<Sheet>> {
-        self.1.iter().map(|it| it.sheets(part)).max_by_key(Vec::len).unwrap_or_default()
+    fn fetch(&self, part: usize, _: &[u64], is_dear: bool) -> Vec<Arc<Sheet>> {
+        self.1.iter().filter(|_| is_dear).map(|it| it.sheets(part)).max_by_key(Vec::len).unwrap_or_default()
     }
 }
 
@@ -173,7 +173,6 @@ fn it_has_the_same_bits_on_any_gang_whatever_that_has_kept_or_loses() {
     }
 }
 
-/// The finest level is never fetched.
 #[test]
 fn a_node_fetches_what_is_dear_to_make_again_and_keeps_all_that_it_has_made() {
     let fit = Fit::usual();

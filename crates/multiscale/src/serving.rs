@@ -54,11 +54,9 @@ impl Server<'_> {
         let mut sheets = precedents.first_of(number, precedents.shelf.sheets(number));
         if count(&sheets) < precedents.earlier() {
             sheets = match part {
-                Part::Patch(patch) if context.shape.level_of(patch).0 < FIRST_SHARED => self.restore_patch(
-                    patch,
-                    if self.is_dear(part) { self.fetch(part) } else { sheets },
-                    workspace,
-                )?,
+                Part::Patch(patch) if context.shape.level_of(patch).0 < FIRST_SHARED => {
+                    self.restore_patch(patch, self.fetch(part), workspace)?
+                }
                 _ => self.restore_shared(part, workspace)?,
             };
         }
@@ -155,20 +153,24 @@ impl Server<'_> {
         Ok(restored.remove(&self.number(part)).expect("it is one of its node's"))
     }
 
-    /// The node's sheets of a dear part, or else another node's if that has more of the earlier ones.
+    /// The node's sheets of a part, or else another node's if that has more of the earlier ones.
     fn fetch(self, part: Part) -> Sheets {
         let (precedents, number) = (self.precedents, self.number(part));
         let own = precedents.first_of(number, precedents.shelf.sheets(number));
         if count(&own) >= precedents.earlier() {
             return own;
         }
-        let fetched = precedents.shelf.fetch(number, &precedents.names(number)[..=precedents.earlier()]);
+        let fetched = precedents.shelf.fetch(
+            number,
+            &precedents.names(number)[..=precedents.earlier()],
+            self.is_dear(part),
+        );
         let fetched =
             precedents.first_of(number, fetched.into_iter().take_while(|it| sheets::is_whole(it)).collect());
         if fetched.len() <= own.len() {
             return own;
         }
-        precedents.shelf.keep(number, fetched.clone(), true);
+        precedents.shelf.keep(number, fetched.clone(), self.is_dear(part));
         fetched
     }
 

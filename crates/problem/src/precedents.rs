@@ -100,8 +100,9 @@ pub trait Shelf: fmt::Debug + Send + Sync {
     /// all bytes.
     fn keep(&self, part: usize, sheets: Vec<Arc<Sheet>>, is_dear: bool);
 
-    /// Asks other nodes for a dear part. Its sheets should have these `names`, but the first few of them are of use too.
-    fn fetch(&self, _part: usize, _names: &[u64]) -> Vec<Arc<Sheet>> {
+    /// Asks other nodes for a part, and waits long for them only if it is dear. Its sheets should have these `names`, but the first few
+    /// of them are of use too.
+    fn fetch(&self, _part: usize, _names: &[u64], _is_dear: bool) -> Vec<Arc<Sheet>> {
         Vec::new()
     }
 }

@@ -19,6 +19,8 @@ use crate::blocking;
 use crate::calls::{self, Question, Service};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// For a part that is quickly made again.
+const BRIEF_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Which sheets a node has of a part of a fit.
 #[derive(Serialize, Deserialize)]
@@ -103,7 +105,7 @@ impl Shelves {
 
     /// Whether a third of a run's members have some of its fit's sheets. If not, its dear parts are probably lost.
     pub(super) async fn is_gang_stocked(&self, run: &Run) -> bool {
-        let listings = self.look((run.fit, 0), run.gang.iter().map(|peer| peer.address));
+        let listings = self.look((run.fit, 0), run.gang.iter().map(|peer| peer.address), TIMEOUT);
         let stocked = listings.filter(|(_, listing)| std::future::ready(!listing.members.is_empty()));
         stocked.take(run.width.div_ceil(3)).count().await == run.width.div_ceil(3)
     }
@@ -113,9 +115,11 @@ impl Shelves {
         &self,
         (fit, part): (FitId, usize),
         nodes: impl Iterator<Item = SocketAddr>,
+        patience: Duration,
     ) -> impl futures_util::Stream<Item = (SocketAddr, Listing)> + Unpin {
-        let ask =
-            |to| async move { Some((to, calls::ask(&self.endpoint, to, &Look(fit, part), TIMEOUT).await?)) };
+        let ask = move |to| async move {
+            Some((to, calls::ask(&self.endpoint, to, &Look(fit, part), patience).await?))
+        };
         let others = nodes.filter(|&node| node != self.endpoint.me().address);
         FuturesUnordered::from_iter(others.map(ask)).filter_map(std::future::ready)
     }
@@ -126,12 +130,14 @@ impl Shelves {
         (fit, part): (FitId, usize),
         names: &[u64],
         members: Vec<SocketAddr>,
+        is_dear: bool,
     ) -> Vec<Arc<Sheet>> {
         let (mut holders, mut known) = (Vec::new(), Vec::new());
         for is_first_round in [true, false] {
             let former = std::mem::take(&mut known).into_iter().unique().filter(|it| !members.contains(it));
             let nodes = if is_first_round { members.clone() } else { former.collect() };
-            let mut listings = self.look((fit, part), nodes.into_iter());
+            let mut listings =
+                self.look((fit, part), nodes.into_iter(), if is_dear { TIMEOUT } else { BRIEF_TIMEOUT });
             while let Some((from, listing)) = listings.next().await {
                 let count = names.iter().zip(&listing.names).take_while(|(a, b)| a == b).count();
                 // One sheet is quickly made, so a silent node is not waited for because of that.

@@ -54,6 +54,12 @@ impl Shelves {
         Arc::new(ForRun { shelves, run, runtime, is_used: false.into() })
     }
 
+    /// Drops a fit's sheets. A run that has found damage may have made some of them from it.
+    pub fn forget(&self, fit: ledger::FitId) {
+        let sheets = self.stock.lock().0.remove(&fit);
+        drop(sheets);
+    }
+
     pub async fn keep_clearing(self: Arc<Self>) {
         loop {
             sleep(RESTING / 2).await;
@@ -123,6 +129,11 @@ impl ForRun {
     }
 
     /// Shares change with the members' speeds, which must change no bit. So this takes the mean one, and only real want counts beyond that.
+    fn is_being_repaired(&self) -> bool {
+        let assignments = self.shelves.ledger.assignments();
+        assignments.borrow().runs.iter().any(|it| it.run == self.run.run && !it.handovers.is_empty())
+    }
+
     fn has_room_for(&self, bytes: u64) -> bool {
         let (Shelves { stock, account, .. }, fit) = (&*self.shelves, self.run.fit);
         let own = bytes / self.run.width as u64;
@@ -152,8 +163,7 @@ impl Shelf for ForRun {
                 bytes,
                 "doing without precedents, for want of memory or of their sheets"
             );
-            let sheets = shelves.stock.lock().0.remove(&run.fit);
-            drop(sheets);
+            shelves.forget(run.fit);
         }
         can_serve
     }
@@ -170,8 +180,12 @@ impl Shelf for ForRun {
         self.shelves.account.make_room(0);
     }
 
-    fn fetch(&self, part: usize, names: &[u64]) -> Vec<Arc<Sheet>> {
+    fn fetch(&self, part: usize, names: &[u64], is_dear: bool) -> Vec<Arc<Sheet>> {
+        // Only a lost member has had its other parts. After its repair, its heirs have them.
+        if !is_dear && self.is_being_repaired() {
+            return Vec::new();
+        }
         let members = self.with(|of_fit| of_fit.members.clone());
-        wait_for(&self.runtime, self.shelves.fetch((self.run.fit, part), names, members))
+        wait_for(&self.runtime, self.shelves.fetch((self.run.fit, part), names, members, is_dear))
     }
 }
