@@ -83,7 +83,7 @@ impl Fit {
         for seq in 0..30 {
             let factor =
                 |nth: usize| 1.0 + [0.1, 0.01, 0.002, 0.1][nth] * (((nth + 1) * (seq + 1)) as f64).sin();
-            let values = centre.values().into_iter().enumerate().map(|(nth, it)| it * factor(nth));
+            let values = centre.values().iter().enumerate().map(|(nth, it)| it * factor(nth));
             let attempt = alone(centre.with_values(&Vec::from_iter(values)));
             let mut attempt = attempt
                 .learning_from(before + seq as u64, answers[seq].experience.as_ref().unwrap())
