@@ -21,7 +21,6 @@ pub const PLAIN: Setting = Setting {
     within: None,
     placement_error: 0.0,
     entry_error: 4.0 * ROUNDOFF,
-    combination_error: 0.0,
     longest_sum: 100,
     roundings_of_logarithms: None,
     doublings: 0,

@@ -52,8 +52,6 @@ terms! {
         expansions,
         /// The expansions, in the coarse matrix's trace.
         coarse_expansions,
-        /// What a combination of earlier points' covariances lacks, in both traces (Lemmas 73 to 75).
-        combination,
         /// The differences between numbers that are computed twice as a test for faults.
         witnesses,
         /// What the quadratic form leaves out of its residual (Lemma 16).

@@ -37,14 +37,6 @@ pub enum Place {
     Simulated,
     /// What the probes make of a map's regression.
     Gaps,
-    /// A quad of a precedent's remainder, in steps, as it is about to be kept.
-    Remainder,
-    /// A quad, as it is combined from the precedents.
-    Combined,
-    /// Such quads, as they lie until they are read.
-    Served,
-    /// The coefficients of a combination, as they are chosen.
-    Coefficients,
 }
 
 #[cfg(feature = "testing")]

@@ -51,7 +51,6 @@ pub struct Pool {
     workspaces: Workspaces,
     ceiling: Ceiling,
     releasing: Mutex<()>,
-    cache: OnceLock<Weak<dyn Cache>>,
     attempts: Mutex<Vec<Weak<Allowance>>>,
 }
 
@@ -66,14 +65,8 @@ impl Pool {
             workspaces,
             ceiling,
             releasing: Mutex::new(()),
-            cache: OnceLock::new(),
             attempts: Mutex::default(),
         })
-    }
-
-    /// At the ceiling this is emptied before any attempt gives anything up. It may be at any moment of any task.
-    pub fn set_cache(&self, cache: Weak<dyn Cache>) {
-        _ = self.cache.set(cache);
     }
 
     /// What such a node may admit evaluations to. The first workspace is in their forecasts; the rest are set aside.
@@ -115,9 +108,6 @@ impl Pool {
             // The allocator ignores a second caller, who would then measure too soon.
             let _turn = self.releasing.lock();
             (self.ceiling.release)();
-            while is_over() && self.cache.get().and_then(Weak::upgrade).is_some_and(|cache| cache.evict()) {
-                (self.ceiling.release)();
-            }
             is_over()
         }
     }
@@ -132,7 +122,7 @@ fn for_further_workspaces(memory: u64, threads: usize) -> u64 {
     saved.min(threads.saturating_sub(1) as u64 * WORKSPACE_BYTES)
 }
 
-/// What an attempt or a node keeps only to save time. It can make all of that again, with the same bits.
+/// What an attempt keeps only to save time. It can make all of that again, with the same bits.
 pub trait Cache: Send + Sync {
     /// Frees a good part of it. Returns whether there was any.
     fn evict(&self) -> bool;
@@ -362,22 +352,6 @@ mod tests {
             assert_eq!([small.check(), large.check()], [Err(Failure::Squeezed), Err(Failure::Memory)]);
             RESIDENT.store(0, Relaxed);
         }
-    }
-
-    #[test]
-    fn the_nodes_cache_gives_way_before_an_attempt_is_stopped() {
-        static RESIDENT: AtomicU64 = AtomicU64::new(5);
-        struct Sheets;
-        impl Cache for Sheets {
-            fn evict(&self) -> bool {
-                RESIDENT.fetch_sub(1, Relaxed) > 0
-            }
-        }
-        let ceiling =
-            Ceiling { bytes: 2, resident: || RESIDENT.load(Relaxed), least_blamed: 0, ..Ceiling::NONE };
-        let (pool, sheets) = (Pool::new(100, 1, ceiling), Arc::new(Sheets));
-        pool.set_cache(Arc::downgrade(&sheets) as _);
-        assert_eq!((Allowance::new(pool, 10).check(), RESIDENT.load(Relaxed)), (Ok(()), 2));
     }
 
     #[test]

@@ -144,7 +144,6 @@ impl<'a> Reuse<'a> {
             retries: self.attempt.progress.retries.clone(),
             learned_from: None,
             predictors_from: None,
-            has_precedents: false,
             experience: None,
             predictors: None,
             variances: None,

@@ -122,6 +122,4 @@ pub struct Overrides {
     pub confines: bool,
     /// How many parcels or groups of them a map may leave ungrouped.
     pub most_tops: Option<usize>,
-    /// Whether it is served from its precedents, whatever their combination lacks.
-    pub is_served: bool,
 }

@@ -4,7 +4,7 @@
 
 use geometry::{Hierarchy, SIBLINGS};
 use itertools::Itertools;
-use tile::{BLANK, PANEL, QUAD, Quad, Square};
+use tile::{BLANK, PANEL, QUAD, Square};
 
 use super::context::Context;
 
@@ -26,20 +26,6 @@ impl Context {
         (0..PANEL).map(|d| products[d][d]).sum()
     }
 
-    /// The products over the padding of two quads of a level's variables. Nothing unless they are in one block that has any.
-    pub(super) fn padding_between(&self, level: usize, quads: [u32; 2]) -> Option<Quad> {
-        let block = quads[0] as usize / PANEL;
-        if quads[1] as usize / PANEL != block || !self.shape.has_padding(level + 1, block) {
-            return None;
-        }
-        let (mut cells, mut products) = ([BLANK; SIBLINGS], BLANK);
-        for (nth, d) in itertools::iproduct!(0..2, 0..QUAD) {
-            cells.as_flattened_mut()[quads[nth] as usize % PANEL * QUAD + d][nth * QUAD + d] = 1.0;
-        }
-        self.add_block(level, block, cells, &mut products);
-        Some(std::array::from_fn(|c| products[QUAD + c].as_chunks().0[0]))
-    }
-
     /// The products over the padding of the variables of one cell of the coarse matrix.
     pub(super) fn coarse_padding(&self, cell: usize) -> Square {
         let identity = std::array::from_fn(|c| std::array::from_fn(|r| f64::from(r == c)));
@@ -51,7 +37,6 @@ impl Context {
     /// Adds the products over the padding of sixteen vectors, which are given in the rotated variables of a block.
     fn add_block(&self, level: usize, block: usize, mut cells: [Square; SIBLINGS], products: &mut Square) {
         self.basis.rotations(level, block).basis().synthesize(&mut cells);
-        self.matrix.note_use(level, [block * SIBLINGS]);
         for (cell, vectors) in (block * SIBLINGS..).zip(&cells) {
             self.add_cell(level, cell, vectors, products);
         }

@@ -111,12 +111,6 @@ impl Shape {
         rows.start / PANEL..rows.end / PANEL
     }
 
-    /// The pairs of those in a tile. One on the diagonal has only its lower half.
-    pub fn coarse_pairs(&self, tile: [usize; 2]) -> impl Iterator<Item = [usize; 2]> + Clone + use<> {
-        let [rows, columns] = tile.map(|t| self.coarse_cells(t));
-        itertools::iproduct!(rows, columns).filter(|(a, b)| a >= b).map(Into::into)
-    }
-
     /// How many blocks there are, at all levels.
     pub fn blocks(&self) -> usize {
         (0..self.levels).map(|level| self.blocks_in(level)).sum()

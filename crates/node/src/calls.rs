@@ -36,8 +36,6 @@ pub enum Service {
     Order,
     Pieces,
     Lengths,
-    Shelf,
-    Sheets,
     Note = 40,
 }
 
@@ -45,7 +43,7 @@ impl Service {
     /// Whether it finds, moves or saves a file, and so goes round a cut link.
     fn carries_files(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces | Sheets)
+        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.

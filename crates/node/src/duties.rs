@@ -440,7 +440,7 @@ async fn go_on(node: &Node, run: &Run, admitted: &Attempt, mut ending: Ending) {
             records::refusal(&error)
         }
     };
-    record(node, run, verdict, (&[], false)).await;
+    record(node, run, verdict, &[]).await;
 }
 
 fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
@@ -457,19 +457,19 @@ fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
 
 /// Hands in an answer, in line with its point's `neighbours`. Those come with the attempt that has found it.
 async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighbours, Attempt)>) {
-    let (rates, has_precedents) = (answer.rates.clone(), answer.has_precedents);
+    let rates = answer.rates.clone();
     let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
     let make = move || match (records::answer(&answer, apart)?, neighbours) {
         (answer, Some((neighbours, attempt))) => neighbours.smooth(&answer, &attempt),
         (answer, None) => Some(answer),
     };
     match blocking(make).await {
-        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), (&rates, has_precedents)).await,
+        Some(answer) => record(node, run, ledger::Verdict::Answer(answer), &rates).await,
         None => report_spoilt(node, run).await,
     }
 }
 
-async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: (&[f64], bool)) {
+async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64]) {
     // The rates leave first, so that they are in time for the fit's next evaluation.
     let ((), reported) =
         tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));

@@ -35,7 +35,6 @@ pub(crate) mod secrets;
 mod seeds;
 mod sequel;
 pub(crate) mod shares;
-mod shelves;
 #[cfg(simulated)]
 pub mod simulated;
 mod speed;

@@ -25,7 +25,6 @@ pub struct Node {
     /// Attempts that ended here without an answer, by their reason.
     pub retries: Family<[(&'static str, &'static str); 1], Counter>,
     pub(super) anchors: super::anchors::Anchors,
-    pub(crate) shelves: Arc<super::shelves::Shelves>,
     pub(super) variances: super::variances::KeptVariances,
     pub(super) recent_points: super::neighbours::RecentPoints,
     pub(super) endpoint: Endpoint,

@@ -99,10 +99,6 @@ async fn prepare_within(
     }
     let place = run.gang[..run.width].iter().position(|&member| member == node.endpoint.me());
     attempt = attempt.with_depot(node.anchors.depot(&node.ledger, run)).at_place(place);
-    if attempt.follows_damage() {
-        node.shelves.forget(run.fit);
-    }
-    attempt = attempt.with_shelf(node.shelves.for_run(run));
     if run.width > 1 && !run.is_alike {
         attempt = attempt.on_unlike_kernels();
     }

@@ -16,7 +16,6 @@
 pub mod aims;
 mod effects;
 pub mod landmarks;
-pub mod precedents;
 pub mod predictors;
 mod problem;
 pub mod regions;

@@ -19,7 +19,6 @@ use tile::{Cast, Dense, Intact, Original, PANEL, Sealed, Twofold};
 
 use crate::aims::{Aims, Guess, rank};
 use crate::landmarks::Landmarks;
-use crate::precedents::{Combination, Shelf};
 use crate::predictors::Source;
 use crate::predictors::pieces::Depot;
 use crate::problem::{Ordered, Problem};
@@ -87,10 +86,6 @@ pub struct Setup {
     pub predictors: Source,
     /// If those are kept in pieces, or are to be.
     pub depot: Option<Arc<dyn Depot>>,
-    /// If the covariances are taken from earlier points of the fit.
-    pub combination: Option<Arc<Sealed<Combination>>>,
-    /// Where this node keeps those. It may change no bit.
-    pub shelf: Option<Arc<dyn Shelf>>,
     /// This node's place in the gang, if it began with one. It says what to have at hand, and may change no bit.
     pub place: Option<usize>,
     /// Whether any kriging weights in the basis are of the dearer kind that serves the models nearby too. Only on a surface.
@@ -112,7 +107,6 @@ impl Intact for Setup {
             && self.totals.as_ref().is_none_or(|it| it.is_intact())
             && self.merged.is_intact()
             && self.landmarks.is_intact()
-            && self.combination.is_intact()
     }
 }
 
@@ -176,8 +170,6 @@ impl Setup {
             weights_last: false,
             predictors: Source::Chosen,
             depot: None,
-            combination: None,
-            shelf: None,
             place: None,
             deflated: 0,
             seed,
@@ -198,8 +190,6 @@ impl Setup {
             centred: self.centred().clone().into(),
             predictors: self.predictors.clone(),
             depot: self.depot.clone(),
-            combination: self.combination.clone(),
-            shelf: self.shelf.clone(),
             gradient,
             by_parameter,
             generated,

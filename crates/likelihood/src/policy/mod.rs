@@ -14,7 +14,6 @@ mod distance;
 mod experience;
 mod extras;
 mod hold_out;
-pub(crate) mod precedents;
 pub(crate) mod repeats;
 pub(crate) mod retry;
 mod shortage;

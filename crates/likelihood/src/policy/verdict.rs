@@ -55,9 +55,6 @@ pub struct Answer {
     pub learned_from: Option<u64>,
     /// The one that chose its predictors, if it did not choose its own.
     pub predictors_from: Option<u64>,
-    /// Whether it set a [precedent](problem::precedents) or was served from some. Its fit's next point is then likely to read those.
-    #[serde(skip)]
-    pub has_precedents: bool,
     /// What a later one can learn from it.
     pub experience: Option<Experience>,
     /// If later ones are to use them.

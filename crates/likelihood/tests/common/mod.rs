@@ -4,13 +4,11 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use covariance::Model;
 use covariance::simulate::{Case, Simulation as Draw};
 use geometry::Dataset;
 use likelihood::graph::{Class, LikelihoodGraph, Summary, Tile};
-use likelihood::precedents::Shelf;
 use likelihood::{Allowance, Attempt, Evaluation, Gang, Held, Kernels, Mode, Pool, Problem, Request, Tally};
 use likelihood::{Answer, Ceiling, Method, Product, Verdict, Work};
 use ptg::sim::{Cluster, Costs, Faults, Measures, Simulation, Time};
@@ -222,8 +220,6 @@ pub struct Trial {
     pub ceiling: Ceiling,
     /// Whether each node starts with nothing but the dataset. Otherwise all share what is kept with the problem.
     pub is_cold: bool,
-    /// Those of the first machines. The others have none.
-    pub shelves: Vec<Arc<dyn Shelf>>,
     /// What a lack of memory is settled by.
     pub room: likelihood::Unconstrained,
 }
@@ -239,7 +235,6 @@ impl Trial {
             admitted: 0,
             ceiling: Ceiling::NONE,
             is_cold: false,
-            shelves: Vec::new(),
             room: Default::default(),
         }
     }
@@ -253,15 +248,11 @@ impl Trial {
         let evaluation =
             Evaluation::new(problem, attempt.clone(), self.gang).map_err(|why| why.to_string())?;
         let stints = Rc::new(Cell::new(0));
-        let machine = |node: Node| {
+        let machine = |node| {
             let memory = Allowance::new(Pool::new(self.memory, 1, self.ceiling), self.admitted);
             let afresh =
                 || Evaluation::new(&Problem::new(problem.dataset().clone()), attempt.clone(), self.gang);
-            let graph = match self.shelves.get(node).map(|it| attempt.clone().with_shelf(Arc::clone(it))) {
-                Some(attempt) => Evaluation::new(problem, attempt, self.gang).unwrap().graph(),
-                None if self.is_cold => afresh().unwrap().graph(),
-                None => evaluation.graph(),
-            };
+            let graph = if self.is_cold { afresh().unwrap().graph() } else { evaluation.graph() };
             let kernels = Kernels::new(graph.clone(), memory, Tally::default);
             (graph, Watched { node, kernels, spy: spy.clone(), stints: stints.clone() })
         };

@@ -10,10 +10,9 @@ use tile::{BLANK, Cast, Dense, Fingerprint, Original, PANEL, Precision, Square};
 use tiled::probing::System;
 use tiled::{Source, Tiling};
 
-use super::before_level;
+use super::band::gathered;
 use crate::context::Context;
 use crate::matrix::{Maker, transposed};
-use crate::serving::{Part, Server};
 
 #[derive(Clone)]
 pub(super) struct Coarse(pub Arc<Context>);
@@ -56,7 +55,7 @@ impl TaskClass<2> for Coarse {
     }
 
     fn inputs(&self, at: [usize; 2], _: usize) -> Inputs {
-        inputs(before_level(&self.0, self.0.shape.levels, self.home(at).node))
+        inputs(gathered(0, self.0.shape.levels, self.home(at).node))
     }
 
     fn plan(&self, _: [usize; 2], _: usize, _: &[&Summary]) -> Plan<()> {
@@ -72,25 +71,13 @@ impl TaskClass<2> for Coarse {
         let Context { shape, matrix, .. } = &*self.0;
         self.0.is_worth_going_on()?;
         let [rows, columns] = [i, j].map(|t| shape.coarse_cells(t));
-        let places = shape.coarse_pairs([i, j]).map(|[a, b]| (a - rows.start, b - columns.start));
-        let (server, part) = (self.0.server(), Part::Coarse([i, j]));
-        let open =
-            |server: Server| node.memory.workspaces().lend(|workspace| server.open(part, workspace, drop));
-        let mut served = server.map(open).transpose()?;
+        let places = itertools::iproduct!(0..rows.len(), 0..columns.len()).filter(|&(r, c)| i != j || r >= c);
         let mut tile = Dense::zeros(rows.len() * PANEL, columns.len() * PANEL);
         let (mut square, mut entries, mut coarse_errors) = (BLANK, Fingerprint::default(), Vec::new());
-        for (nth, (r, c)) in places.clone().enumerate() {
+        for (r, c) in places.clone() {
             let cells @ [a, b] = [rows.start + r, columns.start + c];
-            let (fingerprint, errors) = match server.zip(served.as_mut()) {
-                Some((server, served)) => {
-                    served.square(nth, &mut square).ok_or_else(|| server.discard(part))?
-                }
-                None => {
-                    let given = Maker { matrix, readers: None }.coarse(cells, &mut square);
-                    (given.fingerprint, given.errors)
-                }
-            };
-            entries -= fingerprint;
+            let given = Maker { matrix, readers: None }.coarse(cells, &mut square);
+            entries -= given.fingerprint;
             let totals = || cells.map(|cell| matrix.totals(shape.levels, cell));
             let whole = with_sill(&square, matrix.sill, totals());
             tile.squares_mut(r)[c] = whole;
@@ -101,15 +88,14 @@ impl TaskClass<2> for Coarse {
             let again = with_sill(std::hint::black_box(&square), matrix.sill, totals());
             entries += tile::fingerprint(square.as_flattened()) - tile::fingerprint(again.as_flattened());
             let [of_a, of_b] = totals().map(|totals| tile::dot(&totals, &totals).sqrt());
-            let rounding = errors.with_sill(&square, matrix.sill * of_a * of_b).rounding;
+            let rounding = given.errors.with_sill(&square, matrix.sill * of_a * of_b).rounding;
             coarse_errors.push(CoarseError {
                 cells: [a as u16, b as u16],
-                expansions: errors.expansions,
+                expansions: given.errors.expansions,
                 rounding,
                 density: self.0.basis.density(shape.levels, cells),
             });
         }
-        server.zip(served).map_or(Ok(()), |(server, served)| server.close(part, served))?;
         matrix.check_what_was_used()?;
         let tile = node.keep(tile)?;
         let checksum = tile.whole().checksum();

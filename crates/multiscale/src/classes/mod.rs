@@ -25,8 +25,7 @@
 //! | `PatchTrace`     |                     | its `Patch`                   | its traces for the gradient, if asked for  |
 //! | `Retrace`        |                     | the total, its `Patch`        | its trace again, if that is wanted         |
 //!
-//! A point that is [served](crate::serving) from earlier ones alone has no `Band` and no `Bands`. If the check misses,
-//! a [second pass](add_second_pass) may take its images through the same classes again.
+//! If the check misses, a [second pass](add_second_pass) may take its images through the same classes again.
 //!
 //! Vectors have a vector to a row, the data first. In the wavelet basis they are cut into [tiers](super::tiers) of spans.
 
@@ -73,10 +72,8 @@ pub(super) fn add_to(
     graph.add(branch::Branches(context.clone()));
     graph.add(branch::Halos::new(context.clone()));
     graph.add(patch::Patches(context.clone()));
-    if context.makes_pairs() {
-        graph.add(band::Band(context.clone()));
-        graph.add(band::Bands::new(context.clone()));
-    }
+    graph.add(band::Band(context.clone()));
+    graph.add(band::Bands::new(context.clone()));
     graph.add(matrix.clone());
     probing::add_to(graph, tiling, all_double.clone(), &context.setup, matrix.clone());
     let of_pass = add_pass(graph, context, operator);
@@ -111,12 +108,6 @@ pub(super) fn add_to(
         .chain([Class::CoarseInverse.at([])])
         .chain(of_pass)
         .collect()
-}
-
-/// The tile that a node's tasks on a shared level of the covariance matrix wait for.
-fn before_level(context: &Context, level: usize, node: usize) -> Option<Tile> {
-    let pairs = band::gathered(0, level, node);
-    if context.makes_pairs() { pairs } else { pairs.map(|_| Class::Halo.at([node])) }
 }
 
 /// In the order of their sites, so that most subtotals are taken on one node.

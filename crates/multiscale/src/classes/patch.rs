@@ -12,13 +12,11 @@ use problem::predictors::Choice;
 use ptg::{Form, Home};
 use tile::{Original, Precision, QUADS_IN_PANEL};
 
+use super::band::{self, gathered};
 use super::columns::{announced, pack};
 use super::weights::{self, Intake};
-use super::{band, before_level};
 use crate::context::Context;
-use crate::matrix::Maker;
 use crate::regress::{Regressor, Workspace};
-use crate::serving::Part;
 use crate::shape::Shape;
 
 pub(super) struct Patches(pub Arc<Context>);
@@ -119,7 +117,7 @@ impl TaskClass<1> for Patches {
         match level {
             _ if is_late(&self.0.shape, patch) => weights::of_patch(&self.0, patch),
             0 | 1 => inputs(weights::gathered(&self.0, node)),
-            _ => inputs(before_level(&self.0, level, node)),
+            _ => inputs(gathered(0, level, node)),
         }
     }
 
@@ -129,11 +127,8 @@ impl TaskClass<1> for Patches {
         Plan::RunOn(intakes, reads)
     }
 
-    /// A borrower would lack the patch's precedents.
     fn may_lend(&self, at @ [patch]: [usize; 1]) -> bool {
-        self.0.precedents.is_none()
-            && (is_late(&self.0.shape, patch)
-                || is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty())
+        is_late(&self.0.shape, patch) || is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
     }
 
     /// Its readers live where it does, so it travels only to a node that has borrowed one of them.
@@ -152,9 +147,7 @@ impl TaskClass<1> for Patches {
         let count = blocks.len();
         let levels = if is_early(shape, patch) { 0..shape.levels } else { self.0.foreseen_with(level) };
         self.0.fetch_predictors(self.home([patch]).node, levels)?;
-        let (server, part) = (self.0.server(), Part::Patch(patch));
-        let maker =
-            if self.0.makes_pairs() { self.0.maker(0, patch) } else { Maker { matrix, readers: None } };
+        let maker = self.0.maker(0, patch);
         let (mut packed, mut quads, mut sums) = (Vec::new(), Vec::new(), Sums::default());
         // Level 1's readers must be known, or its near pairs would be kept without the details that they read, and be made again.
         let mut hand_up = is_early(shape, patch)
@@ -164,15 +157,9 @@ impl TaskClass<1> for Patches {
             workspace.suit(self.0.insists || basis.is_solid_in_time);
             let (each, mut unexplained, mut precision) =
                 (budget / shape.blocks() as f64, 0.0, Precision::F32);
-            let mut hand_up = |block| hand_up.iter_mut().for_each(|hand_up| hand_up(block));
-            let mut served = server.map(|it| it.open(part, workspace, &mut hand_up)).transpose()?;
-            for (nth, block) in blocks.enumerate() {
-                // A served block takes only its totals and its sill from the point's own matrix.
-                let view = Maker { matrix, ..maker }.view(level);
-                let listed = server
-                    .zip(served.as_mut())
-                    .map(|(server, it)| it.block(nth).ok_or_else(|| server.discard(part)));
-                let mut regressor = Regressor::new(&view, workspace, &mut precision).on(listed.transpose()?);
+            for block in blocks {
+                let view = maker.view(level);
+                let mut regressor = Regressor::new(&view, workspace, &mut precision);
                 let regression = match setup.predictors.kept(level, block) {
                     Some(kept) => regressor.regress_on(kept, block, each),
                     None => regressor.regress(block, each),
@@ -203,11 +190,9 @@ impl TaskClass<1> for Patches {
                 sums.unmatched += regression.fingerprint;
                 sums.flops += regression.cost.flops;
                 quads.push(regression.quads);
-                if server.is_none() {
-                    hand_up(block);
-                }
+                hand_up.iter_mut().for_each(|hand_up| hand_up(block));
             }
-            server.zip(served).map_or(Ok(()), |(server, served)| server.close(part, served))
+            Ok(())
         })?;
         // A node that has borrowed the patch has no later task that would.
         matrix.check_what_was_used()?;

@@ -3,7 +3,6 @@
 mod foresight;
 mod gaps;
 mod kept;
-mod listed;
 mod nearby;
 mod regression;
 mod selection;
@@ -11,7 +10,6 @@ mod trace;
 mod tracer;
 mod workspace;
 
-pub(super) use self::listed::{copy_first_read, members};
 pub(super) use self::regression::{Regression, Regressor};
 pub(super) use self::trace::weighted;
 pub(super) use self::tracer::Tracer;

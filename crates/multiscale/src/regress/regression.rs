@@ -16,12 +16,11 @@ use tile::{
 };
 
 use super::kept;
-use super::nearby::{Audit, Member, Nearby};
+use super::nearby::{Member, Nearby};
 use super::selection::select;
 use super::trace;
 use super::workspace::Workspace;
 use crate::matrix::{Errors, View};
-use crate::sheets::Listed;
 
 /// The quads of a block.
 pub(super) const TARGETS: usize = TARGET_PANELS * QUADS_IN_PANEL;
@@ -37,8 +36,6 @@ const CHEAP_IN_DOUBLE: f64 = 96.0;
 const MOST_ROUNDING_SHARE: f64 = 0.3;
 /// A regression that chooses its predictors takes about this many times as long as one that is given as many.
 const CHOOSING: f64 = 1.5;
-/// The budget of a regression that is only [weighed](Regressor::weigh).
-const ROUGH: f64 = 1e-5;
 
 /// A block's columns of the inverse factor.
 pub(crate) struct Regression {
@@ -77,33 +74,6 @@ fn strays(weights: &[Square], panels: usize) -> u64 {
     weights.chunks(panels).enumerate().map(of_panel).sum()
 }
 
-/// The numbers of a block's targets, and then of its smooth quads.
-pub(super) fn own_quads(block: usize) -> impl Iterator<Item = u32> {
-    let quads =
-        itertools::iproduct!((1..QUADS_IN_PANEL).chain([0]), block * SIBLINGS..(block + 1) * SIBLINGS);
-    quads.map(|(quad, cell)| (cell * QUADS_IN_PANEL + quad) as u32)
-}
-
-/// The Frobenius norm of the weights on each of so many members.
-fn norms(weights: &[Square], members: usize) -> Vec<f64> {
-    let mut norms = Vec::with_capacity(members);
-    tile::vectorized(
-        #[inline(always)]
-        || {
-            for member in 0..members {
-                let mut squares = [0.0_f64; PANEL];
-                for panel in weights.as_flattened().chunks(members * QUAD) {
-                    for lanes in &panel[member * QUAD..][..QUAD] {
-                        (0..PANEL).for_each(|lane| squares[lane] += lanes[lane] * lanes[lane]);
-                    }
-                }
-                norms.push(std::hint::black_box(squares).iter().sum::<f64>().sqrt());
-            }
-        },
-    );
-    norms
-}
-
 /// Works on one block.
 pub(crate) struct Regressor<'a> {
     pub(super) nearby: Nearby<'a>,
@@ -119,8 +89,6 @@ pub(crate) struct Regressor<'a> {
     totals: Vec<f64>,
     /// What the next factor begins in. Blocks that follow each other are alike, so this is what the last one needed.
     precision: &'a mut Precision,
-    /// Its matrix, if that is not the view's.
-    pub(super) listed: Option<Listed<'a>>,
 }
 
 impl<'a> Regressor<'a> {
@@ -141,34 +109,7 @@ impl<'a> Regressor<'a> {
             rows,
             totals,
             precision,
-            listed: None,
         }
-    }
-
-    /// The same with any `listed` matrix. That must be for the block's kept predictors.
-    pub fn on(self, listed: Option<Listed<'a>>) -> Self {
-        Self { listed, ..self }
-    }
-
-    /// The norm of the weights on each member of a `listed` block, if all are taken. A norm's square is raised to at least `least`,
-    /// over the variance that its member adds.
-    pub fn weigh(
-        view: &View,
-        workspace: &mut Workspace,
-        listed: Listed,
-        block: usize,
-        least: f64,
-    ) -> Result<Vec<f64>, Pivot> {
-        let mut precision = Precision::F32;
-        let mut it = Regressor::new(view, workspace, &mut precision).on(Some(listed));
-        it.begin(block);
-        listed.members[TARGETS..].iter().for_each(|&quad| it.push_quad(quad));
-        let mut norms = norms(&it.weights(ROUGH)?, listed.members.len());
-        for (nth, norm) in norms.iter_mut().enumerate().skip(TARGETS + SIBLINGS) {
-            let added = (nth * QUAD..(nth + 1) * QUAD).map(|variable| it.bordered.pivot(variable));
-            *norm = norm.max((least / added.fold(f64::INFINITY, f64::min)).sqrt());
-        }
-        Ok(norms)
     }
 
     /// Aims to add no more than `budget` to `|F|^2`.
@@ -183,7 +124,7 @@ impl<'a> Regressor<'a> {
     }
 
     fn record_pace(&self, regression: &Regression, took: Duration) {
-        if self.level == 0 && self.listed.is_none() {
+        if self.level == 0 {
             let ByPrecision { f64, f32, .. } = regression.cost.flops;
             Pace::record(f64 + f32 / 2, took);
         }
@@ -198,11 +139,11 @@ impl<'a> Regressor<'a> {
     ) -> Result<Regression, Pivot> {
         let (began, ranked) = (Instant::now(), kept.ranked(spare, block, self.nearby.cells().count()));
         let Some(ranked) = ranked.filter(|it| SIBLINGS + it.quads.len() <= self.most_predictors) else {
-            assert!(self.listed.is_none(), "only valid predictors are listed");
             return self.regress(block, budget);
         };
         self.begin(block);
-        own_quads(block).skip(TARGETS).for_each(|quad| self.push_quad(quad));
+        (block * SIBLINGS..(block + 1) * SIBLINGS)
+            .for_each(|cell| self.push_quad((cell * QUADS_IN_PANEL) as u32));
         let (weights, unexplained) = kept::take(self, &ranked, block, budget)?;
         let regression = self.finish(block, weights, budget, unexplained);
         self.record_pace(&regression, began.elapsed().mul_f64(unexplained.map_or(CHOOSING, |_| 1.0)));
@@ -264,7 +205,7 @@ impl<'a> Regressor<'a> {
         let logdet_again = (trace.again - order) - 2.0 * of_pairs.sum::<f64>();
         let quads: Vec<_> = self.members.iter().map(Member::number).collect();
         let groups = Group::all(self.nearby.cells(), &quads, &weights);
-        let audit = self.audit(&quads, &weights, &groups);
+        let audit = self.nearby.audit(&self.members, &self.rows, &groups);
         Regression {
             groups,
             quads,
@@ -278,19 +219,6 @@ impl<'a> Regressor<'a> {
             errors: audit.errors,
             fingerprint: trace.fingerprint - audit.sealed,
             unexplained,
-        }
-    }
-
-    /// For a finished regression, which has these `quads` and `weights`.
-    fn audit(&self, quads: &[u32], weights: &[Square], groups: &[Group]) -> Audit {
-        let Some(listed) = self.listed else { return self.nearby.audit(&self.members, &self.rows, groups) };
-        let (sealed, moved) =
-            listed.audit(&self.rows, &norms(weights, quads.len()), |quad| self.nearby.has_padding(quad));
-        let Errors { expansions, rounding } =
-            Nearby::errors_of(&self.members, |at| listed.errors(at), groups);
-        Audit {
-            sealed: sealed + Wrapping(u64::from(!listed.members.starts_with(quads))),
-            errors: Errors { expansions: expansions + moved, rounding },
         }
     }
 
@@ -325,8 +253,12 @@ impl<'a> Regressor<'a> {
     /// Starts on a block, with no predictors.
     fn begin(&mut self, block: usize) {
         self.bordered.reset(*self.precision);
+        let targets = itertools::iproduct!(1..QUADS_IN_PANEL as u8, block * SIBLINGS..(block + 1) * SIBLINGS);
         (self.members, self.rows, self.totals) = Default::default();
-        own_quads(block).take(TARGETS).for_each(|quad| self.push_quad(quad));
+        for (quad, cell) in targets {
+            let member = self.nearby.member(cell as u32, quad);
+            self.push(member, Vec::new());
+        }
     }
 
     /// Adds a predictor, with as much of its row of the matrix as is at hand.
@@ -338,9 +270,8 @@ impl<'a> Regressor<'a> {
 
     /// The same by its number in the level.
     pub(super) fn push_quad(&mut self, quad: u32) {
-        let (cell, quad) = (quad / QUADS_IN_PANEL as u32, (quad % QUADS_IN_PANEL as u32) as u8);
-        let member =
-            if self.listed.is_some() { Member::listed(cell, quad) } else { self.nearby.member(cell, quad) };
+        let each = QUADS_IN_PANEL as u32;
+        let member = self.nearby.member(quad / each, (quad % each) as u8);
         self.push(member, Vec::new());
     }
 
@@ -369,15 +300,7 @@ impl<'a> Regressor<'a> {
         mut solve: impl FnMut(&mut Bordered, Covariances) -> f64,
     ) -> Result<(), Pivot> {
         for (nth, (&member, row)) in self.members.iter().zip(&mut self.rows).enumerate() {
-            match self.listed {
-                Some(listed) if row.is_empty() => *row = listed.row(nth),
-                Some(_) => {}
-                None => self.nearby.extend(
-                    member,
-                    row,
-                    &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)],
-                ),
-            }
+            self.nearby.extend(member, row, &self.members[..(nth + 1).next_multiple_of(QUADS_IN_PANEL)]);
         }
         let matrix = covariances(&self.nearby, &self.rows, &self.totals);
         let dearer = (self.members.len() as f64 / CHEAP_IN_DOUBLE).powi(3);

@@ -67,7 +67,6 @@ pub async fn submit(
     let Some(columns) = apart else {
         let requests = app.node.recent_points.of(&app.ledger, &caller, id);
         let submission = Box::pin(neighbours::foreseen(requests, (&fit, machine), submission)).await?;
-        let submission = Box::pin(app.node.shelves.with_room(&fit, submission)).await?;
         let submitted = app.ledger.submit(&caller, key, id, submission).await?;
         requests.note(&submitted);
         return show(&submitted).map(Json);

@@ -189,8 +189,7 @@ impl Account {
         resident_bytes() + bytes + GROWTH > self.budget.ceiling()
     }
 
-    /// Evicts what no longer fits, and has freed pages returned if this many more bytes need that. It blocks.
-    pub fn make_room(&self, bytes: u64) {
+    fn make_room(&self, bytes: u64) {
         self.evict_while(|| self.is_overdrawn());
         if self.is_cramped(bytes) {
             release(true);

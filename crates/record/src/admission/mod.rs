@@ -170,8 +170,6 @@ pub struct Queue {
     pub last_gang: Vec<MemberId>,
     /// The shares of the work that those members had, unless they were equal.
     pub last_shares: Vec<u16>,
-    /// Whether they keep precedents for it, which any other gang or other shares would lose.
-    pub has_precedents: bool,
     /// The members that a waiting evaluation has lost before, by its `seq`. It keeps away from them if it can.
     pub lost_before: Vec<(u64, MemberId)>,
 }
@@ -247,11 +245,6 @@ impl Queue {
     /// How many of its evaluations have ended.
     fn ended(&self) -> u64 {
         self.submitted.saturating_sub(self.unfinished as u64)
-    }
-
-    /// Whether it keeps its gang unless a move [pays](moves::pays).
-    fn is_dear_to_move(&self) -> bool {
-        self.has_precedents || self.last_gang.len() >= moves::WIDE
     }
 
     fn without_evaluations(&self) -> Self {

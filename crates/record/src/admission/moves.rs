@@ -2,8 +2,7 @@
 //!
 //! A member keeps its sites, and what it has worked out from them, from one point to the next. A gang of another width
 //! gives every member other sites, which costs about as much as a further point. So a fit that is near its fair share
-//! keeps the members that it has. One whose members keep precedents would lose far more, and keeps them however far it is from
-//! its share, unless others lack nodes. See `journal/decisions/steady-gangs.md`.
+//! keeps the members that it has. See `journal/decisions/steady-gangs.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
@@ -20,15 +19,12 @@ const NEAR: f64 = 1.25;
 const SHORT: f64 = 0.1;
 /// A gang that is wider by one per cent is faster by about this many.
 const GAIN_OF_WIDTH: f64 = 0.5;
-/// To make a fit's precedents again costs about as much as this many points.
-const POINTS_FOR_PRECEDENTS: f64 = 5.0;
 
-/// Whether a fit should now make a move, which costs a point or its precedents, and saves this fraction of each later point. Nobody knows how long
+/// Whether a fit should now make a move that costs one point, and saves this fraction of each later one. Nobody knows how long
 /// the fit or the gain will last. So it has a chance to move once in as many points as the move takes to pay off. Different fits
 /// have theirs at different points.
 pub fn pays(gain: f64, queue: &Queue) -> bool {
-    let cost = if queue.has_precedents { POINTS_FOR_PRECEDENTS } else { 1.0 };
-    gain > 0.0 && queue.submitted.wrapping_add(queue.fit).is_multiple_of(((cost / gain) as u64).max(1))
+    gain > 0.0 && queue.submitted.wrapping_add(queue.fit).is_multiple_of((gain.recip() as u64).max(1))
 }
 
 /// Bends the fair `shares` to the gangs that the fits have. Returns the members of its last gang that each fit keeps.
@@ -39,9 +35,10 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
         let (queue, ratio) = (&queues[i], survivors[i].len() as f64 / fair[i] as f64);
         let goes_point_by_point = queue.submitted > 0 && queue.unfinished <= 1;
         let is_too_wide = queue.is_measured && survivors[i].len() > queue.want.useful;
-        let is_near = ratio.max(ratio.recip()) <= NEAR;
-        let keeps_precedents = queue.has_precedents && survivors[i].len() == queue.last_gang.len();
-        goes_point_by_point && !is_too_wide && queue.is_dear_to_move() && (is_near || keeps_precedents)
+        goes_point_by_point
+            && !is_too_wide
+            && queue.last_gang.len() >= WIDE
+            && ratio.max(ratio.recip()) <= NEAR
     };
     let mut steady = Vec::from_iter((0..queues.len()).filter(is_steady));
     steady.iter().for_each(|&i| shares[i].of_fit = survivors[i].len());
@@ -77,7 +74,7 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
             continue;
         }
         let most = width + all.saturating_sub(taken);
-        let mended = queue.last_gang.len().min(most).min(width.max((NEAR * fair[i] as f64) as usize));
+        let mended = queue.last_gang.len().min(most).min((NEAR * fair[i] as f64) as usize);
         let widened = fair[i].min(most).max(mended);
         let gain = GAIN_OF_WIDTH * (widened - mended) as f64 / mended as f64;
         shares[i].of_fit = if pays(gain, queue) { widened } else { mended };

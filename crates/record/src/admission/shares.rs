@@ -8,8 +8,6 @@ use crate::record::Demand;
 const ALIKE: f64 = 1.2;
 /// New shares are worth their cost once a member has this many times the share that its rate calls for.
 const OVERLOADED: f64 = 1.12;
-/// The same if they would cost the fit its precedents.
-const OVERLOADED_WITH_PRECEDENTS: f64 = 1.5;
 /// No share is more than this many times the mean, as one heir must be able to take it over.
 const LARGEST: f64 = 2.5;
 /// A fit's first points measure its members, so they are divided afresh.
@@ -50,8 +48,7 @@ pub fn keep(demand: &Demand, queue: &Queue, fresh: Option<&Vec<u16>>, room: u64)
     let overload = |fresh: &Vec<u16>| {
         last.iter().zip(over_mean(fresh)).map(|(last, fresh)| last / fresh).fold(0.0, f64::max)
     };
-    let borne = if queue.has_precedents { OVERLOADED_WITH_PRECEDENTS } else { OVERLOADED };
-    let pays = fresh.is_some_and(|fresh| overload(fresh) > borne);
+    let pays = fresh.is_some_and(|fresh| overload(fresh) > OVERLOADED);
     let most = last.iter().copied().fold(1.0, f64::max);
     let fits = most <= largest(demand, width, room).max(1.0);
     (demand.takes_shares && queue.ended() >= MEASURING && fits && !pays)

@@ -45,8 +45,6 @@ struct World {
     analysts: BTreeMap<FitId, Analyst>,
     useful: usize,
     model: Model,
-    /// Whether every point leaves precedents.
-    has_precedents: bool,
     history: History,
     rates: Rates,
     began: Instant,
@@ -61,18 +59,7 @@ impl World {
             (0..analysts).map(|fit| (fit, Analyst { asks_at: fit, ..Analyst::default() })).collect();
         let (history, rates) = Default::default();
         let (members, began) = ((0..members).collect(), Instant::now());
-        Self {
-            members,
-            analysts,
-            useful,
-            model,
-            has_precedents: false,
-            history,
-            rates,
-            began,
-            tick: 0,
-            last_run: 0,
-        }
+        Self { members, analysts, useful, model, history, rates, began, tick: 0, last_run: 0 }
     }
 
     /// Twelve analysts, after they have settled.
@@ -120,8 +107,7 @@ impl World {
             let width = analyst.gang.len() as f64;
             let usual = 1.0 / (width * (self.model)(width)[0]);
             let rate = |&id: &MemberId| (id, usual * scatter(id) * scatter(7 * id + 31 * *run));
-            let (rates, has_precedents) = (analyst.gang.iter().map(rate).collect(), self.has_precedents);
-            let timing = Timing { dataset: fit, rates, has_precedents };
+            let timing = Timing { dataset: fit, rates: analyst.gang.iter().map(rate).collect() };
             if analyst.gang.iter().all(|id| self.members.contains(id)) {
                 self.history.time(&timing, now);
                 self.rates.note(timing, now);
@@ -310,29 +296,4 @@ fn a_lone_analyst_ends_near_the_fastest_width() {
 fn a_trial_that_the_cluster_cuts_short_is_taken_back_too() {
     let mut world = World::new(30, 1, 25, |width| [1.3 * (width / 25.0).sqrt(), 0.8]);
     assert_eq!((world.run(120).moves, world.widths()), (2, vec![25]));
-}
-
-#[test]
-fn gangs_with_precedents_keep_their_places_and_shares_while_others_finish() {
-    let mut world = World::steady();
-    world.has_precedents = true;
-    world.run(10);
-    let calm = world.run(300);
-    assert_eq!((calm.moves, calm.new_shares), (0, 0));
-    world.analysts.retain(|&fit, _| fit < 8);
-    let later = world.run(60);
-    assert!(later.moves <= 4 && later.new_shares == 0);
-}
-
-#[test]
-fn gangs_with_precedents_make_way_for_a_newcomer_at_once() {
-    for (members, analysts) in [(MEMBERS, 12), (49, 1), (8, 1)] {
-        let mut world = World::new(members, analysts, 49, MEASURED);
-        world.has_precedents = true;
-        world.run(120);
-        world.analysts.insert(analysts, Analyst { asks_at: world.tick, ..Analyst::default() });
-        world.run(60);
-        let fair = (members / (analysts + 1)) as usize;
-        assert!(!world.shares_a_node() && world.widths().iter().all(|&width| 5 * width >= 4 * fair));
-    }
 }

@@ -70,8 +70,7 @@ impl Trials {
         }
     }
 
-    /// A trial that is under way is judged even if no further one `may_begin`.
-    pub fn note(&mut self, point: Point, may_begin: bool) {
+    pub fn note(&mut self, point: Point) {
         let Some(forecast) = self.forecast.filter(|_| point.width >= WIDE) else { return };
         self.points.retain(|earlier| earlier.width == point.width);
         self.points.push(point);
@@ -85,7 +84,7 @@ impl Trials {
         let usual =
             Point { width: point.width, seconds: median(|it| it.seconds), busy: median(|it| it.busy) };
         self.points.truncate(1);
-        if self.trial.take().is_none_or(|trial| self.judge(trial, usual)) && may_begin {
+        if self.trial.take().is_none_or(|trial| self.judge(trial, usual)) {
             self.begin_trial(usual, self.useful.unwrap_or(forecast));
         }
     }

@@ -71,12 +71,6 @@ impl<'a> QuadId<'a> {
         }
     }
 
-    /// Asks for that to be brought into the cache.
-    #[inline(always)]
-    pub fn prefetch(self) {
-        fetch(self.address());
-    }
-
     /// The diagonal of that.
     #[inline(always)]
     pub fn diagonal(self) -> [f64; QUAD] {
