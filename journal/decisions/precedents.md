@@ -24,7 +24,7 @@ One analyst, 150 points on 800,000 sites, and nodes of one core and 4 GiB. There
 | | Without | With |
 |---|---|---|
 | `cities`: the path | 340 and 351 s | **435 s** |
-| `medium`: the path | about 345 s | **549 s** |
+| `medium`: the path | 350 s | **549 s** |
 | `cities`: an ordinary point | 2.04 s, 47 core-seconds | |
 | `cities`: one that sets a precedent | | 3.1 s, 60 core-seconds |
 | `cities`: a served one | | 1.66 s, 28 core-seconds |
