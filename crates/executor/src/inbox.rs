@@ -96,6 +96,10 @@ impl<P: Program> Inbox<P> {
         });
     }
 
+    pub fn has_parcel_next(&self) -> bool {
+        matches!(self.waiting.lock().queue.front(), Some(Errand::Deliver(_)))
+    }
+
     fn change<T>(&self, change: impl FnOnce(&mut Waiting<P>) -> T) -> T {
         let changed = change(&mut self.waiting.lock());
         self.filled.notify_one();

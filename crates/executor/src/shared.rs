@@ -53,7 +53,9 @@ impl<P: Program> Shared<P> {
             Ok((run, Ok(message))) => {
                 let mut board = self.board.lock();
                 board.deliver(run, from, message);
-                self.release(board);
+                if !(transport::lab::on(transport::lab::DRAIN) && self.inbox.has_parcel_next()) {
+                    self.release(board);
+                }
             }
             Err(error) => tracing::warn!(from, %error, "dropped a parcel that made no sense"),
         }

@@ -49,9 +49,10 @@ fn perform<P: Program>(shared: &Shared<P>, number: usize, work: Work<P>) {
     let (run, ended) = match work {
         Work::Prepare(run, me, duty) => (run, prepare(shared, number, run, me, &duty)),
         Work::Compute(run, program, stint) => (run, compute(shared, number, run, &*program, stint)),
-        Work::Discard(run) => return drop(run),
+        Work::Discard(run) => { transport::lab::mark("discard", 0); drop(run); return transport::lab::mark("discarded", 0) }
     };
     if let Some(output) = ended.unwrap_or_else(Some) {
+        transport::lab::mark("ended", run);
         // Nobody is listening only if the node is stopping.
         _ = shared.events.blocking_send(Event::Ended { run, output });
     }
@@ -101,6 +102,7 @@ fn prepare<P: Program>(shared: &Shared<P>, worker: usize, id: u64, me: usize, du
     count_busy(shared, worker, started.elapsed(), crate::thread_time().saturating_sub(before));
     let mut board = shared.board.lock();
     board.start(id, Box::new(run));
+    transport::lab::mark("started", id);
     shared.release(board);
     Ok(None)
 }

@@ -192,6 +192,7 @@ fn duty(run: &Run, handover: Handover) -> Duty<Evaluating> {
 
 /// Prepares a run, and stops it if it is stuck or takes far longer than its owner may spend. Lasts until the run is withdrawn.
 async fn attend(node: Arc<Node>, run: Run, prepared: mpsc::Sender<(RunId, Handover)>) {
+    transport::lab::mark("assigned", run.run);
     let (stopwatch, guard) = (Arc::new(Stopwatch::default()), StopWhenDropped::default());
     let start = async {
         let Some(attempt) = records::attempt(&run.attempt) else {
@@ -470,9 +471,11 @@ async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighb
 }
 
 async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64]) {
+    transport::lab::mark("recording", run.run);
     // The rates leave first, so that they are in time for the fit's next evaluation.
     let ((), reported) =
         tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));
+    transport::lab::mark("recorded", run.run);
     match reported {
         // Nobody else will end the run.
         Err(error @ ledger::Error::TooLong { .. }) => {

@@ -25,6 +25,8 @@ pub async fn prepare(
     attempt: Attempt,
     (stopwatch, stop): (Arc<Stopwatch>, Arc<AtomicBool>),
 ) -> Result<Result<Prepared, Box<Verdict>>, api::Error> {
+    transport::lab::mark("prepare", run.run);
+    let id = run.run; let _ = id;
     let method = attempt.method();
     let (attempt, has_grown) = batches::after_awaiting((&node.ledger, node.machine), run, attempt).await?;
     if has_grown || attempt.method() != method {
@@ -94,6 +96,8 @@ async fn prepare_within(
             AssertUnwindSafe(maps::reuse(node, (run, &mut allotment), lease, attempt)).catch_unwind();
         return Ok(Err(verdict.await.unwrap_or_else(|_| Ok(Verdict::Refused(crashed())))?.into()));
     }
+    let id = run.run;
+    transport::lab::mark("leased", id);
     if !node.anchors.supply(&node.ledger, (run, &lease.problem), &mut attempt).await? {
         return Ok(Err(Verdict::Again(attempt.without_anchor()).into()));
     }
@@ -108,6 +112,7 @@ async fn prepare_within(
     let (fast_bf16, may_borrow, shares) = (run.bf16, run.is_alike, run.shares.clone());
     let spares = Box::new(node.datasets.spare_draft());
     let build = move || {
+        transport::lab::mark("build", id);
         let gang = Gang { nodes, fast_bf16, shares: &shares };
         let (before, is_traced) = (thread_time(), attempt.request().trace);
         if let Some(next) = attempt.counted(&holdings.lease.problem).map_err(Verdict::Refused)? {
@@ -120,7 +125,9 @@ async fn prepare_within(
         if let Ok(Some(verdict)) = allowance.watching(|| Ok(evaluation.foregone())) {
             return Err(Box::new(verdict));
         }
+        transport::lab::mark("evaluation", id);
         let graph = evaluation.graph();
+        transport::lab::mark("graph", id);
         stopwatch.add(thread_time().saturating_sub(before));
         Ok(Prepared {
             evaluation,

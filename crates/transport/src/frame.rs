@@ -140,17 +140,18 @@ async fn write_whole(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -
 pub(crate) struct Reader<R, P> {
     stream: BufReader<R>,
     progress: P,
+    pub fd: Option<i32>,
 }
 
 impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
     pub fn new(stream: R, progress: P) -> Self {
-        Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress }
+        Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress, fd: None }
     }
 
     /// One that takes no byte beyond the frames that it returns, so that another can go on after it.
     pub fn unbuffered(stream: R, progress: P) -> Self {
         // No read is shorter than this buffer, so each bypasses it.
-        Self { stream: BufReader::with_capacity(1, stream), progress }
+        Self { stream: BufReader::with_capacity(1, stream), progress, fd: None }
     }
 
     /// The next frame, with its pieces joined. Damage is reported as [`io::ErrorKind::InvalidData`].
@@ -200,9 +201,20 @@ impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
     /// Reads into memory that was never zeroed, and sums each piece while it is still in cache.
     async fn part(&mut self, length: usize, sum: &mut crc32fast::Hasher) -> io::Result<Bytes> {
         let mut part = Vec::with_capacity(length);
+        let mut mark = 1;
         while part.len() < length {
             let start = part.len();
-            let read = self.stream.read_buf(&mut (&mut part).limit(length - start)).await?;
+            let next = (length - start).saturating_sub(48 << 10).min(512 << 10).max(1);
+            let next = if next > 1 && crate::lab::on(crate::lab::LOWAT) { next } else { 1 };
+            let mut limited = (&mut part).limit(length - start);
+            let mut reading = std::pin::pin!(self.stream.read_buf(&mut limited));
+            let mut set = |fd: Option<i32>, to: usize| if let Some(fd) = fd && std::mem::replace(&mut mark, to) != to {
+                crate::lab::option(fd, libc::SOL_SOCKET, libc::SO_RCVLOWAT, to as i32);
+            };
+            let fd = self.fd;
+            if next == 1 { set(fd, 1) }
+            let read = std::future::poll_fn(|cx| { let polled = reading.as_mut().poll(cx); if polled.is_pending() { set(fd, next) } polled }).await?;
+            if start + read == length { set(fd, 1) }
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }

@@ -31,6 +31,7 @@ pub async fn submit(
     Submitter { caller, key, fit, latest }: Submitter,
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
+    transport::lab::mark("submitter", 0);
     let fit @ ledger::Fit { id, .. } = fit?;
     // The key comes first: what the request names may have been deleted since it took effect.
     if let Some(key) = key.clone()
@@ -67,7 +68,9 @@ pub async fn submit(
     let Some(columns) = apart else {
         let requests = app.node.recent_points.of(&app.ledger, &caller, id);
         let submission = Box::pin(neighbours::foreseen(requests, (&fit, machine), submission)).await?;
+        transport::lab::mark("priced", 0);
         let submitted = app.ledger.submit(&caller, key, id, submission).await?;
+        transport::lab::mark("submitted", 0);
         requests.note(&submitted);
         return show(&submitted).map(Json);
     };

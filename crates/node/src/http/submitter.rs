@@ -39,6 +39,7 @@ impl FromRequestParts<App> for Submitter {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
+        transport::lab::mark("request", 0);
         let Ok(app) = App::from_request_parts(parts, app).await;
         let memory =
             parts.extensions.get().map(|pass: &Pass| pass.last_submission.clone()).unwrap_or_default();
