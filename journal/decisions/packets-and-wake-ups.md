@@ -15,7 +15,7 @@ A later point of `cities`, 800,000 sites on 42 machines, took 2.0 s at 252daf64.
 | bytes sent; parcels; packets each way | 18 MB; 210; 950 |
 | turns on the core: of the socket thread; of the clerk; all switches | 930; 200; 8,800 |
 
-On twelve local nodes, with the machines' packet size, a point took 10,100 packets for 1,800 parcels. Of those 41% only acknowledged parcels or signs of life, 28% were full of data, 17% partly full, 4% signs of life, and 12% calls.
+On twelve local nodes, with the machines' packet size, a point took 10,100 packets for 1,800 parcels. Of those 40% only acknowledged parcels or signs of life, 27% were full of data, 17% partly full, 4% signs of life, and 12% calls.
 The cipher, the checksums and the copies were a sixth of the socket thread's time, and the engine was about 9 ms for each node. The rest is spread thinly.
 
 ## What lost: the transport
@@ -54,7 +54,7 @@ These are from ten traces of that path. The tasks before the probes took a node 
 | Not built | Why |
 |---|---|
 | A partition that spreads its slack, or knows each span's cost | The last nodes often get no span. But in a model of the shares' loop, with span costs and speeds fitted to the traces, none of these gained 1%. A machine's passing stalls decide |
-| Sparing the hosts of the top levels more | They are a third of the nodes, and had the last regression in 12 traces of 22. But they end their products 25 to 50 ms before the others, so that would only move the wait |
+| Sparing the hosts of the top levels more | They are a third of the nodes, and had the last regression in 8 of these traces, and in 4 of 12 from other paths. But here they end their products 25 to 50 ms before the others, so that would only move the wait |
 | No barrier before the far field | By our estimate 0.13 s. But both the list of strays and the tolerances would have to go, and a block that searches can reach any span |
 | Looking at the moments' seals while a node waits for the regressions | The look takes 27 ms, and on the last nodes it holds up the subtotals. Up to 20 ms, but each class would have to say whether it reads moments |
 | Signs of life that ride on parcels going the other way | At most 8% of the packets, which the table shows to be worth nothing |
