@@ -30,23 +30,43 @@
 ## Whole folders
 
 If a folder goes back together with its note, its bytes are those of a sound folder of that time. But a folder that is restored file by file is made of other *files*.
-So the note records its own inode and time of birth, as the ledger's file does, and its folder's. A node sets its files aside if its note is a copy, and the leader was started on a copy too.
+So the note records its own inode and time of birth, as the ledger's file does, and its folder's. At first a node set its files aside if its note was a copy, and the leader was started on a copy too.
 Without the second condition, every node that is moved by copying would keep deleted tables for 14 days. A cluster that is copied as a whole still does, since nothing tells that from a rollback.
 
 The independent testing of this fix found four faults in its first version, which are mended:
 
 - A leader without files has no note, and vouched for folders that had been copied over. Such a note now needs no leader's word.
-- The leader counted as a copy for as long as it ran, so the last of three voters that were moved in turn set its files aside. A leader that is no copy now clears that doubt in the others. That [leaves a copy that leads at once](a-moved-leader-keeps-deleted-tables.md).
+- The leader counted as a copy for as long as it ran, so the last of three voters that were moved in turn set its files aside. A leader that is no copy now clears that doubt in the others. That [left a copy that leads at once](a-moved-leader-keeps-deleted-tables.md).
 - The notes of format 23 counted as originals. They now count as copies, so the leader's file decides.
 - Holders with full disks could write no note, so a table that they had was refused for good. On a full disk the note is now written in place.
 
-**Still open** (`lost-data/a_disk_that_is_rolled_back_erases_a_table_that_was_acknowledged_since`): a rollback of the block devices under all voters and holders. It keeps every inode and date, so each node sees exactly what it would see after a long stop.
-The only rule that would cover it is to set files aside after every stop of the whole cluster, and then no deletion within 14 days of one would erase anything.
-Also, a holder misses the signs if it first starts after the leader has been restarted once more, or if a folder of format 23 was copied over in place.
-
 **Tests.** The cases above, `lost-data/whole_older_folders_erase_a_table_that_was_acknowledged_since`, `test_set_aside.py`, and the simulator's `older_ledgers`.
 
-The independent testing of the mended version found two more ways, which are **open**. 5f7bdd7f loses the table in both too.
+The independent testing of the mended version found two more ways, and a reading of the code two others. 5f7bdd7f loses the table in the first two too.
 
-- `lost-data/an_older_folder_that_is_copied_over_a_full_disk_erases_an_acknowledged_table`: a note that is written in place keeps its inode, so the older note that is copied over it passes for an original.
-- `lost-data/a_ledger_that_is_copied_over_vouches_for_a_restored_folder_of_datasets`: after `rm -r data/datasets; cp -a backup/. data` the leader decides, and its ledger has kept its inode. Its own copied note should count against it.
+| Case in `lost-data/` | Cause |
+|---|---|
+| `an_older_folder_that_is_copied_over_a_full_disk_erases_an_acknowledged_table` | A note that is written in place keeps its inode, so the older note that is copied over it passed for an original |
+| `a_ledger_that_is_copied_over_vouches_for_a_restored_folder_of_datasets` | After `rm -r data/datasets; cp -a backup/. data` the leader decided, and its ledger had kept its inode |
+| `voters_without_files_vouch_for_holders_that_went_back` | The same, where the leader has no note that could count against it |
+| `a_holder_that_starts_late_misses_that_all_folders_went_back` | A leader knew only until its next restart that it was a copy |
+
+[The voters' notes have replaced the leader's word](../decisions/guarantors-for-copied-folders.md), which mends the last three. For the first, a write in place now replaces an empty file that the note names.
+
+## What cannot be mended
+
+`lost-data/a_disk_that_is_rolled_back_erases_a_table_that_was_acknowledged_since` rolls back the block devices under all voters and holders. Compare two pasts:
+
+1. A table is lent, the cluster stops, and it starts again.
+2. A table is lent, and the cluster stops. Its disks are snapshotted. It starts, the table is uploaded to last, and it stops. The disks are rolled back, and it starts again.
+
+At the last start every byte, inode and date on every disk is the same in both, and no process has survived. So any program does the same in both when the loan ends. P51 demands that it erases the table in the first, and P94 that it keeps it in the second.
+Nothing of the later upload exists, so no name or number on a deletion helps. The bytes that are left are the loan's. Had the table not been lent, the rollback itself would have erased it.
+
+One promise must give way. Setting files aside after every stop of the whole cluster would keep deleted tables for 14 days after each power cut or restart of a laptop, and would still miss a snapshot that includes the memory.
+
+The same holds whenever what is put back equals a sound state, inodes included:
+
+- The originals are kept, the cluster runs on copies, and then goes back to the originals.
+- Half the voters hold no copy of the table, and get a snapshot from their last ten minutes written over them in place, while the holders' folders are cleared first. That equals a move of the holders. One procedure on all nodes does show.
+- A folder of format 23 has a note that names no inode. If its ledger is copied over in place and its later note is removed, it equals a folder that is being upgraded.

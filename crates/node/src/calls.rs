@@ -37,19 +37,23 @@ pub enum Service {
     Pieces,
     Lengths,
     Note = 40,
+    Continuity,
 }
 
 impl Service {
     /// Whether it finds, moves or saves a file, and so goes round a cut link.
     fn carries_files(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces)
+        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces | Continuity)
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.
     fn spans_builds(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Note | Doubt | Part | Typed | Usage | Progress | Trace | Leave)
+        matches!(
+            self,
+            Chunk | Keep | Push | Note | Doubt | Part | Typed | Usage | Progress | Trace | Leave | Continuity
+        )
     }
 
     fn encode(self, message: &impl Serialize) -> Bytes {
@@ -80,12 +84,23 @@ pub async fn ask<Q: Question>(
     question: &Q,
     timeout: Duration,
 ) -> Option<Q::Answer> {
+    try_to_ask(endpoint, to, question, timeout).await.ok()
+}
+
+/// The same, for a caller that needs to know why there is no answer.
+pub async fn try_to_ask<Q: Question>(
+    endpoint: &Endpoint,
+    to: SocketAddr,
+    question: &Q,
+    timeout: Duration,
+) -> Result<Q::Answer, transport::Error> {
     let (service, request) = (Q::SERVICE as u8, Q::SERVICE.encode(question));
     let answer = match Q::SERVICE.carries_files() {
         true => endpoint.fetch(to, service, request, timeout).await,
         false => endpoint.call(to, service, request, timeout).await,
     };
-    Q::SERVICE.decode(&answer.inspect_err(|error| tracing::debug!(%to, %error, "no answer")).ok()?)
+    let answer = answer.inspect_err(|error| tracing::debug!(%to, %error, "no answer"))?;
+    Q::SERVICE.decode(&answer).ok_or(transport::Error::Unread)
 }
 
 /// Answers every `Q` with `handler`.

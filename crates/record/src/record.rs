@@ -740,7 +740,7 @@ pub struct Fates {
     pub standing: Option<Standing>,
     /// No member is of a release before format 24.
     pub has_format_24: bool,
-    /// The leader was started on a copy of its folder, which may be an old one.
+    /// The leader was started on a copy of its folder, which may be an old one. Up to format 24, nodes have only this to go by.
     pub is_from_a_copy: bool,
 }
 

@@ -35,11 +35,17 @@ impl Askers {
         let askers = Arc::<Self>::default();
         let this = askers.clone();
         calls::answer(endpoint, move |TakeNote| {
-            let (sender, noted) = oneshot::channel();
-            this.waiting.lock().push(sender);
-            this.bell.notify_one();
+            let noted = this.next_note();
             async { timeout(PATIENCE, noted).await == Ok(Ok(true)) }
         });
         askers
+    }
+
+    /// Orders a sweep, which then says whether the note is on the disk.
+    pub fn next_note(&self) -> oneshot::Receiver<bool> {
+        let (sender, noted) = oneshot::channel();
+        self.waiting.lock().push(sender);
+        self.bell.notify_one();
+        noted
     }
 }

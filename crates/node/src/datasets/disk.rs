@@ -105,9 +105,9 @@ impl Disk {
         }
     }
 
-    /// Returns once the note would survive a loss of power, unless there is no file that it could be about.
-    pub(super) fn keep_note(&self, note: &Note) -> io::Result<()> {
-        if self.remove_note_if_empty() {
+    /// Returns once the note would survive a loss of power. A folder without files keeps one only if it `is_a_guarantor`.
+    pub(super) fn keep_note(&self, note: &Note, is_a_guarantor: bool) -> io::Result<()> {
+        if !is_a_guarantor && self.remove_note_if_empty() {
             return Ok(());
         }
         let _lock = self.history.lock();
@@ -116,7 +116,7 @@ impl Disk {
             .inspect_err(|error| tracing::warn!(%error, "cannot write the note of the history"))
     }
 
-    /// False if there are files, or soon may be. A folder that has no ledger is refused while `datasets/` has any file.
+    /// False if there are files, or soon may be.
     pub fn remove_note_if_empty(&self) -> bool {
         let nothing_is_added = self.adding.try_write();
         let is_empty = nothing_is_added.is_some() && self.list().is_ok_and(|files| files.is_empty());

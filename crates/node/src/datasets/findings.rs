@@ -7,6 +7,17 @@ use ledger::{Digest, Fates, Lineage};
 use super::Disk;
 use super::history::{Note, Provenance};
 
+/// What a folder shows of the history since its note.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Sign {
+    Unbroken,
+    /// The folder is a copy, and only [the voters](super::continuity) know whether the history has gone back with it.
+    Copied {
+        mark: u64,
+    },
+    Broken,
+}
+
 /// What one sweep leaves to the next.
 #[derive(Default)]
 pub(super) struct Findings {
@@ -18,6 +29,8 @@ pub(super) struct Findings {
     pub owes_note: bool,
     /// The node found no note at its start, though it may have had files.
     pub lacks_note: bool,
+    /// The node found a note and no file at its start, so that note casts no doubt on any.
+    pub has_only_a_note: bool,
     pub has_swept: bool,
     pub has_files_aside: bool,
     /// The files whose deletion is believed: this process has saved them or seen them wanted, or it was down meanwhile.
@@ -31,25 +44,27 @@ pub(super) struct Findings {
 impl Findings {
     /// For a node that has saved nothing yet. Blocks.
     pub fn at_start(disk: &Disk) -> Self {
-        if disk.remove_note_if_empty() {
-            return Self::default();
-        }
-        let Some((note, provenance)) = disk.note_file().read() else {
-            return Self { lacks_note: true, ..Self::default() };
-        };
-        Self { note: Some(note), provenance: Some(provenance), ..Self::default() }
+        let is_empty = disk.list().is_ok_and(|files| files.is_empty());
+        let (note, provenance) = disk.note_file().read().unzip();
+        let (lacks_note, has_only_a_note) = (note.is_none() && !is_empty, note.is_some() && is_empty);
+        Self { note, provenance, lacks_note, has_only_a_note, ..Self::default() }
     }
 
-    /// A folder that has gone back with its note looks like one that has only moved. If the leader's is no copy, it vouches
-    /// for the history.
-    pub fn went_back(&self, history: Lineage, fates: &Fates) -> bool {
-        self.note.as_ref().map_or(self.lacks_note, |note| note.name != history.name())
+    /// The `fates` are those of the note's mark.
+    pub fn sign(&self, history: Lineage, fates: &Fates) -> Sign {
+        if self.note.as_ref().map_or(self.lacks_note, |note| note.name != history.name())
             || fates.standing.is_some_and(|it| it.went_back)
-            || match self.provenance {
-                None | Some(Provenance::Original) => false,
-                Some(Provenance::CopiedWithItsFolder | Provenance::Unknown) => fates.is_from_a_copy,
-                Some(Provenance::PutBack) => true,
-            }
+        {
+            return Sign::Broken;
+        }
+        match (self.provenance, self.note.as_ref().and_then(|note| note.mark)) {
+            (None | Some(Provenance::Original), _) => Sign::Unbroken,
+            (Some(Provenance::PutBack), _) => Sign::Broken,
+            (Some(Provenance::CopiedWithItsFolder), Some(mark)) => Sign::Copied { mark },
+            // The note is an earlier release's or a restore's, and older than all that the guarantors know.
+            _ if fates.is_from_a_copy => Sign::Broken,
+            _ => Sign::Unbroken,
+        }
     }
 
     /// Takes in the `fates` of those of the files here that were `asked` about, and returns those that are to go.

@@ -3,15 +3,13 @@
 //! That is so after a recovery, under another cluster's ledger, and when all voters get older ledgers. Any file may
 //! then belong to a dataset that the ledger has forgotten, even one that it knows as a loan or as another owner's.
 //!
-//! The note lies among the files, for as long as there are any. Every call here blocks.
+//! The note lies among the files, for as long as there are any or the node is a [guarantor](super::continuity). Every call here blocks.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use ledger::{Lineage, Origin};
-
-const NAME: &str = "history.txt";
+use ledger::{Lineage, NOTE_STEM, Origin};
 
 /// What a folder last knew of the ledger. A note of format 21 has only the name.
 #[derive(Clone, PartialEq)]
@@ -22,11 +20,13 @@ pub(super) struct Note {
     pub deletions: Option<u64>,
     /// See [`ledger::Standing::mark`].
     pub mark: Option<u64>,
+    /// The mark since which the history is [known not to have gone back](super::continuity).
+    pub unbroken_since: u64,
 }
 
 impl Note {
     pub fn of(history: Lineage) -> Self {
-        Self { name: history.name(), deletions: None, mark: None }
+        Self { name: history.name(), deletions: None, mark: None, unbroken_since: 0 }
     }
 }
 
@@ -43,7 +43,10 @@ pub(super) enum Provenance {
     PutBack,
 }
 
-/// The small file that holds a [`Note`], one field to a line. Two more lines have its own [`Origin`], and its folder's.
+/// The small file that holds a [`Note`], one field to a line.
+///
+/// It also has its own [`Origin`], its folder's, and that of an empty file, its *tag*. Every write replaces the note or the
+/// tag with a new file, so an older note that is copied over it names one that is gone.
 #[derive(Clone)]
 pub(super) struct NoteFile {
     folder: PathBuf,
@@ -55,7 +58,15 @@ impl NoteFile {
     }
 
     fn path(&self) -> PathBuf {
-        self.folder.join(NAME)
+        self.folder.join(NOTE_STEM).with_extension("txt")
+    }
+
+    fn draft(&self) -> PathBuf {
+        self.path().with_extension("draft")
+    }
+
+    fn tag(&self) -> PathBuf {
+        self.path().with_extension("tag")
     }
 
     /// Where a member kept its note up to format 23.
@@ -75,35 +86,35 @@ impl NoteFile {
             (own, former) => own.or(former)?,
         };
         let is_copied = |nth: usize, path: &Path| {
-            lines
-                .get(nth)
-                .zip(Origin::of(path).ok())
-                .is_some_and(|(noted, found)| *noted != found.to_string())
+            lines.get(nth).is_some_and(|noted| !noted.is_empty() && *noted != origin_of(path))
         };
-        let provenance = match (is_copied(3, &self.path()), is_copied(4, &self.folder)) {
-            _ if lines.len() <= 3 => Provenance::Unknown,
-            (false, _) => Provenance::Original,
-            (true, true) => Provenance::CopiedWithItsFolder,
-            (true, false) => Provenance::PutBack,
-        };
+        let provenance =
+            match (is_copied(3, &self.path()) || is_copied(5, &self.tag()), is_copied(4, &self.folder)) {
+                _ if lines.len() <= 3 => Provenance::Unknown,
+                (false, _) => Provenance::Original,
+                (true, true) => Provenance::CopiedWithItsFolder,
+                (true, false) => Provenance::PutBack,
+            };
         let number = |nth: usize| lines.get(nth)?.parse().ok();
-        Some((Note { name: lines.first()?.clone(), deletions: number(1), mark: number(2) }, provenance))
+        let (name, unbroken_since) = (lines.first()?.clone(), number(6).unwrap_or(0));
+        Some((Note { name, deletions: number(1), mark: number(2), unbroken_since }, provenance))
     }
 
     /// Returns once the note would survive a loss of power. Only one call may be under way.
     pub fn write(&self, note: &Note) -> io::Result<()> {
         fs::create_dir_all(&self.folder)?;
-        let draft = self.path().with_extension("draft");
+        let draft = self.draft();
+        drop(File::create_new(self.tag()));
         let fill = |mut file: File, path: &Path| {
             let (own, folder) = (Origin::of(path)?, Origin::of(&self.folder)?);
             let [deletions, mark] =
                 [note.deletions, note.mark].map(|it| it.map(|it| it.to_string()).unwrap_or_default());
-            let text = format!("{}\n{deletions}\n{mark}\n{own}\n{folder}\n", note.name);
+            let (name, tag, since) = (&note.name, origin_of(&self.tag()), note.unbroken_since);
+            let text = format!("{name}\n{deletions}\n{mark}\n{own}\n{folder}\n{tag}\n{since}\n");
             file.write_all(text.as_bytes())?;
             file.set_len(text.len() as u64)?;
             file.sync_all()
         };
-        // Each note is a new file, so that an older one which is written over it shows as a copy.
         drop(fs::remove_file(&draft));
         let drafted = File::create_new(&draft).and_then(|file| fill(file, &draft));
         if let Err(error) = drafted.and_then(|()| fs::rename(&draft, self.path())) {
@@ -111,8 +122,12 @@ impl NoteFile {
             if !matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
                 return Err(error);
             }
-            // That takes no room, and the disk writes so few bytes at once.
-            fill(File::options().write(true).open(self.path())?, &self.path())?;
+            // Neither a new tag nor a write in place takes room, and the disk writes so few bytes at once.
+            let file = File::options().write(true).open(self.path())?;
+            if File::create_new(&draft).and_then(|_| fs::rename(&draft, self.tag())).is_err() {
+                drop(fs::remove_file(self.tag()));
+            }
+            fill(file, &self.path())?;
         }
         File::open(&self.folder)?.sync_all()?;
         drop(fs::remove_file(self.former_path()));
@@ -120,8 +135,16 @@ impl NoteFile {
     }
 
     pub fn remove(&self) {
-        drop([self.path(), self.path().with_extension("draft"), self.former_path()].map(fs::remove_file));
+        drop([self.path(), self.draft(), self.former_path()].map(fs::remove_file));
+        if !self.exists() {
+            drop(fs::remove_file(self.tag()));
+        }
     }
+}
+
+/// Empty if there is no such file.
+fn origin_of(path: &Path) -> String {
+    Origin::of(path).map(|origin| origin.to_string()).unwrap_or_default()
 }
 
 /// Notes that the files in a `folder`, which were of the `former` history, go on in the `new` one with all that it had.
@@ -141,7 +164,7 @@ mod tests {
     use super::*;
 
     fn note(name: &str, mark: u64) -> Note {
-        Note { name: name.into(), deletions: None, mark: Some(mark) }
+        Note { name: name.into(), deletions: None, mark: Some(mark), unbroken_since: 0 }
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod backing;
 mod cache;
 mod chores;
 mod content;
+mod continuity;
 mod copies;
 mod disk;
 mod files;

@@ -68,6 +68,7 @@ impl Datasets {
     pub async fn keep_sweeping(self: Arc<Self>, variances: KeptVariances) {
         tokio::select! {
             () = self.sweep_when_due(&variances) => {}
+            () = self.keep_vouching() => {}
             () = self.forms.keep_trimming(&self.ledger) => {}
         }
     }
@@ -143,14 +144,15 @@ impl Datasets {
         let (disk, folder) = (self.files.disk().clone(), aside.clone());
         let look = move || (disk.list().ok(), disk.begin_sweep(), folder.files(), disk.note_file().read());
         let (listed, saved, mut set_aside, written) = blocking(look).await;
+        // A guarantor has a note to renew even if it has no file.
+        let is_note_due = (written.is_some() || self.is_a_guarantor()) && matches!(scope, Scope::All);
         // The first save has begun a note.
         findings.note = findings.note.take().or(written.map(|(note, _)| note));
         findings.erasable.extend(&saved);
         findings.unsettled.extend(saved);
         let (is_listed, held) = (listed.is_some(), listed.unwrap_or_default());
         let is_note_awaited = is_note_awaited || findings.owes_note;
-        // A copy that the leader vouches for casts no doubt on others when it comes to lead.
-        let must_ask = is_note_awaited || !findings.has_swept && is_listed && self.ledger.is_from_a_copy();
+        let must_ask = is_note_awaited || is_note_due;
         let in_memory = [self.cache.hashes(), self.forms.hashes()].concat();
         let (history, fates, asked, went_back) = loop {
             let is_concerned =
@@ -166,22 +168,24 @@ impl Datasets {
             let mark = findings.note.as_ref().and_then(|note| note.mark);
             let fates = self.ledger.fates(&[&asked[..], &in_memory, &set_aside].concat(), mark).await?;
             let history = before.filter(|_| before == self.ledger.lineage()).ok_or(Error::Unavailable)?;
-            let went_back = findings.went_back(history, &fates);
+            let went_back = self.may_have_gone_back(findings, history, &fates).await;
             if !went_back || matches!(scope, Scope::All) {
                 break (history, fates, asked, went_back);
             }
             *scope = Scope::All;
         };
         let going = findings.judge(&asked, &fates);
-        if went_back {
+        if went_back && !findings.has_only_a_note {
             findings.doubtful.extend(&held);
         }
         let last = findings.note.as_ref().filter(|_| !went_back);
         let mark = fates.standing.map(|it| it.mark).or(last.and_then(|it| it.mark));
-        let mut note = Note { mark, deletions: last.and_then(|it| it.deletions), ..Note::of(history) };
+        let unbroken_since = self.continuity.unbroken_since().or(mark).unwrap_or_default();
+        let mut note =
+            Note { name: history.name(), deletions: last.and_then(|it| it.deletions), mark, unbroken_since };
         let deletions = if matches!(scope, Scope::All) { fates.condemnations } else { condemnations };
 
-        let (disk, aside) = (self.files.disk().clone(), aside.clone());
+        let (disk, aside, is_a_guarantor) = (self.files.disk().clone(), aside.clone(), self.is_a_guarantor());
         let (cache, forms, doubtful) = (self.cache.clone(), self.forms.clone(), findings.doubtful.clone());
         let (unwanted, to_erase) = ([fates.deleted, fates.unknown].concat(), going.clone());
         let (note, is_noted, doubtful, left, listing) = blocking(move || {
@@ -199,17 +203,17 @@ impl Datasets {
                 note.deletions = note.deletions.max(Some(deletions));
             }
             // Until all is set aside, the old note must tell the next process to do so.
-            let is_noted = is_listed && doubtful.is_empty() && disk.keep_note(&note).is_ok();
+            let is_noted = is_listed && doubtful.is_empty() && disk.keep_note(&note, is_a_guarantor).is_ok();
             (note, is_noted, doubtful, left, aside.review(&set_aside, &HashSet::from_iter(unwanted)))
         })
         .await;
         going.iter().filter(|&hash| !left.contains(hash)).for_each(|hash| _ = findings.erasable.remove(hash));
         if is_listed {
             (findings.note, findings.has_swept) = (Some(note), true);
-            (findings.provenance, findings.lacks_note) = (None, false);
+            (findings.provenance, findings.lacks_note, findings.has_only_a_note) = (None, false, false);
         }
         findings.unsettled = left;
-        findings.owes_note = is_note_awaited && !is_noted;
+        findings.owes_note = is_note_awaited && !is_noted && !(is_listed && held.is_empty());
         (findings.doubtful, findings.has_files_aside) = (doubtful, listing.is_some());
         // A node of format 21 could not read a report of usage that had the list.
         let can_be_read = self.ledger.is_alone() || fates.standing.is_some_and(|it| it.is_upgraded);
@@ -224,7 +228,7 @@ impl Datasets {
             (findings.has_files_aside, *self.set_aside.lock()) = (false, None);
         }
         let disk = self.files.disk().clone();
-        if held.is_empty() && blocking(move || disk.remove_note_if_empty()).await {
+        if held.is_empty() && !self.is_a_guarantor() && blocking(move || disk.remove_note_if_empty()).await {
             *findings = Findings {
                 has_files_aside: findings.has_files_aside,
                 has_swept: true,

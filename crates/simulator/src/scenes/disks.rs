@@ -4,7 +4,7 @@ use rand::{random, random_range};
 
 use crate::disk::Fault;
 use crate::tables::tables;
-use crate::world::{World, any, shuffled};
+use crate::world::{Clearing, World, any, shuffled};
 
 /// Syncs fail on some voters, which go on. Later all machines lose their caches.
 pub fn failed_syncs(world: &mut World) {
@@ -91,5 +91,39 @@ pub fn older_ledgers(world: &mut World) {
     world.heal();
     world.delete_all_tables();
     world.cut_the_power(&nodes);
+    world.expect_set_aside(TABLE);
+}
+
+/// Nodes are moved by copying their folders, one at a time, which must set nothing aside. Then all get older folders, which
+/// know a table only as another owner's. Some start only after the others have been restarted.
+pub fn copied_folders(world: &mut World) {
+    const TABLE: u32 = 0;
+    (world.keeps_files, tables().is_idle) = (true, true);
+    world.found(any(&[3, 4, 6]));
+    let nodes = world.members.clone();
+    world.upload(TABLE);
+    for node in shuffled(&nodes) {
+        world.pass(5000);
+        world.kill(&if random() { vec![node] } else { nodes.clone() });
+        let folder = world.copy_folder(node);
+        world.put_back(node, &folder, Clearing::All);
+        world.heal();
+    }
+    world.pass(5000);
+    world.expect_nothing_set_aside();
+
+    let older = Vec::from_iter(nodes.iter().map(|&node| world.copy_folder(node)));
+    world.upload(TABLE);
+    world.kill(&nodes);
+    let clearing = any(&[Clearing::Nothing, Clearing::Datasets, Clearing::All]);
+    nodes.iter().zip(&older).for_each(|(&node, folder)| world.put_back(node, folder, clearing));
+    tables().kept.clear();
+    for _ in 0..random_range(0..3) {
+        world.start(&shuffled(&nodes)[1..]);
+        world.linger(20_000);
+        world.kill(&nodes);
+    }
+    world.heal();
+    world.delete_all_tables();
     world.expect_set_aside(TABLE);
 }

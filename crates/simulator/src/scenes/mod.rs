@@ -15,7 +15,7 @@ macro_rules! scenes {
     ($($module:ident::$scene:ident,)*) => { [$((stringify!($scene), $module::$scene)),*] };
 }
 
-const SCENES: [Scene; 24] = scenes![
+const SCENES: [Scene; 25] = scenes![
     faults::random_faults,
     faults::random_faults,
     faults::random_faults,
@@ -40,6 +40,7 @@ const SCENES: [Scene; 24] = scenes![
     disks::failed_syncs,
     disks::tables_on_bad_disks,
     disks::older_ledgers,
+    disks::copied_folders,
 ];
 
 pub fn of(seed: u64) -> Scene {

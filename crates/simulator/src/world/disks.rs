@@ -1,6 +1,7 @@
 //! What can befall the machines' disks, and what must be found on them.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ledger::Dataset;
@@ -13,6 +14,17 @@ use crate::tables::{self, Table, tables};
 
 const DATASETS: &str = "datasets";
 const SET_ASIDE: &str = "datasets.superseded";
+
+/// The files of a data folder, by their paths within it.
+pub struct OldFolder(Vec<(PathBuf, Vec<u8>)>);
+
+/// What an operator removes of a data folder, before copying another over it.
+#[derive(Debug, Clone, Copy)]
+pub enum Clearing {
+    Nothing,
+    Datasets,
+    All,
+}
 
 /// Faults.
 impl World {
@@ -42,6 +54,32 @@ impl World {
             machine.disk.mend();
             machine.sync_delay = Duration::ZERO;
         }
+    }
+
+    /// All at one moment, even if the node is running.
+    pub fn copy_folder(&mut self, node: Node) -> OldFolder {
+        tell(format_args!("copy the folder of {node}"));
+        let dir = &self.machines[node].dir;
+        let files_in = |part| {
+            let entries = fs::read_dir(dir.join(part)).into_iter().flatten().flatten();
+            entries
+                .filter_map(move |it| Some((Path::new(part).join(it.file_name()), fs::read(it.path()).ok()?)))
+        };
+        OldFolder(["", DATASETS].into_iter().flat_map(files_in).collect())
+    }
+
+    /// For a node that is stopped. Files that are still there are written in place.
+    pub fn put_back(&mut self, node: Node, old: &OldFolder, clearing: Clearing) {
+        tell(format_args!("give {node} a copied folder, clearing {clearing:?}"));
+        let machine = &mut self.machines[node];
+        machine.disk.take_all_for_synced();
+        match clearing {
+            Clearing::Nothing => {}
+            Clearing::Datasets => drop(fs::remove_dir_all(machine.dir.join(DATASETS))),
+            Clearing::All => fs::remove_dir_all(&machine.dir).unwrap(),
+        }
+        fs::create_dir_all(machine.dir.join(DATASETS)).unwrap();
+        old.0.iter().for_each(|(path, bytes)| fs::write(machine.dir.join(path), bytes).unwrap());
     }
 
     /// Of machines that are running or not.

@@ -2,6 +2,8 @@
 
 mod disks;
 
+pub use disks::Clearing;
+
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Seek};

@@ -1,0 +1,40 @@
+# Half the voters vouch for a copied folder
+
+> It replaces the leader's word, and mends [the rollbacks that still erased last copies](../bugs/late-notes.md#whole-folders) and [the moved leader](../bugs/a-moved-leader-keeps-deleted-tables.md).
+
+**The problem.** A holder whose own note is an original sees exactly whether the ledger has lost an upload. One whose note is a copy cannot: it has moved, or it has gone back with all the others.
+It asked whether the leader's ledger was a copy too. That erred both ways. A ledger that is written over in place keeps its inode, the leader forgot at its next restart, and one moved leader cast doubt on all.
+
+**The rule** (`node/src/datasets/continuity.rs`). The history goes back only if a majority of the voters does, and every majority meets any half of them. So a copy is believed if half the voters know the history to be unbroken since the copy's own mark.
+
+- Every voter keeps the note, even with no file, and renews it at each start and every ten minutes. It has one more number: the mark since which the history is known to be unbroken.
+- A voter whose note is an original, and whose mark the ledger has passed, keeps that number. Any other begins at the present mark.
+- It then takes over what half the voters know. So voters can be moved or replaced in turn, and a doubt that they all share lasts across restarts.
+
+So a voter vouches only on evidence. Before, it vouched for lack of any against it.
+
+| Option | What speaks against it |
+|---|---|
+| A deletion names the upload that it ends, and each copy the last upload that confirmed it | The note's mark already does that for a holder that has not gone back. In all the open cases the holders had, and that name with them |
+| The leader's own copied note counts against it | A leader may have no file and so no note, it forgets at a restart, and a moved leader still doubts everyone |
+| Any voter that is no copy vouches | It may be the one that missed the upload, or an empty one |
+| Only voters that have kept running vouch, so no note on those without files | A node that is copied while the cluster is stopped would keep deleted tables |
+| The leader logs the doubt in the record | It needs a new format, and a sound leader beside two voters that went back would log nothing. If those log it, it races with the end of the loan |
+| Tell a copy by its time of last change | `chown -R`, as by Kubernetes at each mount, would make copies of all |
+| On a full disk, give the note a new name | The older note could then not be put back, for lack of room |
+| Set files aside after every stop of the whole cluster | [It breaks P51 in plain use](../bugs/late-notes.md#what-cannot-be-mended) |
+| **Half the voters, by their notes. On a full disk the note names a new empty file** | Chosen |
+
+None of the others was built. The wrong guess was that inodes could go altogether. Without them, a folder that is put back equals one that was never touched.
+
+**What it costs.**
+
+- A voter reads the ledger and writes its note up to three times when it gets its vote, and asks each other voter once. Without files it also renews the note every ten minutes. A cluster of one does neither, and an upload waits for nothing new.
+- A node that starts on a copy waits for up to 15 s with its first sweep, if a silent voter would decide. Then it sets its files aside.
+- If most voters are copied at once, their files are always set aside. Before, that depended on who led.
+- A voter that can write no note is a guarantor only by what it learns from the others. So if most are such, a node that is copied during a stop sets its files aside.
+
+**Beside earlier releases.** The ledger is unchanged. The note has two more lines, which format 24 passes over, and one without them counts as unbroken from the start. A voter of format 24 cannot be asked, so the leader's word stands for it.
+That word also still decides on a note that has no inode (format 23) or no mark (a restore's).
+
+**Tests.** The cases of the two bugs, and the simulator's `copied_folders`.
