@@ -73,7 +73,7 @@ Random faults on real disks lost nothing in 43,000 operations, while independent
 `pwrite64`, `write`, the syncs, `rename`, `linkat`, `unlink` and `posix_fadvise64` (`simulator/src/disk.rs`). For each block and name that is not synced, it remembers what the disk has.
 A power cut puts any of those back. A failed sync leaves blocks in the cache that the disk lacks, as Linux does. A fault comes after a drawn number of calls, so it can fall between any two.
 
-The node's own `Datasets` runs on that in two scenes: uploads, copies, repairs, the scrub, sweeps and setting aside. A trait for the file system would have spared the node's build, but would not have reached redb's calls, or any that bypass it.
+The node's own `Datasets` runs on that in three scenes: uploads, copies, repairs, the scrub, sweeps and setting aside. A trait for the file system would have spared the node's build, but would not have reached redb's calls, or any that bypass it.
 
 These fixes were undone in turn. A scene has 20 of CI's seeds.
 
