@@ -7,7 +7,7 @@ It asked whether the leader's ledger was a copy too. That erred both ways. A led
 
 **The rule** (`node/src/datasets/continuity.rs`). The history goes back only if a majority of the voters does, and every majority meets any half of them. So a copy is believed if half the voters know the history to be unbroken since the copy's own mark.
 
-- Every voter keeps the note, even with no file, and renews it at each start and every ten minutes. It has one more number: the mark since which the history is known to be unbroken.
+- Once the cluster has a file, every voter keeps the note, even with no file of its own, and renews it at each start and every ten minutes. It has one more number: the mark since which the history is known to be unbroken.
 - A voter whose note is an original, and whose mark the ledger has passed, keeps that number. Any other begins at the present mark.
 - It then takes over what half the voters know. So voters can be moved or replaced in turn, and a doubt that they all share lasts across restarts.
 
@@ -25,14 +25,15 @@ So a voter vouches only on evidence. Before, it vouched for lack of any against 
 | Set files aside after every stop of the whole cluster | [It breaks P51 in plain use](../bugs/late-notes.md#what-cannot-be-mended) |
 | **Half the voters, by their notes. On a full disk the note names a new empty file** | Chosen |
 
-None of the others was built. The wrong guess was that inodes could go altogether. Without them, a folder that is put back equals one that was never touched.
+None of the others was built. At first a voter made its note at once. Two tests then failed, which put something else in the place of a new cluster's `datasets/`, as an operator may.
+The wrong guess was that inodes could go altogether. Without them, a folder that is put back equals one that was never touched.
 
 **What it costs.**
 
-- A voter reads the ledger and writes its note up to three times when it gets its vote, and asks each other voter once. Without files it also renews the note every ten minutes. A cluster of one does neither, and an upload waits for nothing new.
+- When a voter starts or gets its vote, it sweeps up to twice more, and asks each voter once. Without files it also renews the note every ten minutes. A cluster of one does neither, and an upload waits for nothing new.
 - A node that starts on a copy waits for up to 15 s with its first sweep, if a silent voter would decide. Then it sets its files aside.
 - If most voters are copied at once, their files are always set aside. Before, that depended on who led.
-- A voter that can write no note is a guarantor only by what it learns from the others. So if most are such, a node that is copied during a stop sets its files aside.
+- A voter that can write no note is a guarantor only by what it learns from the others. So if most are such, a node that is copied during a stop sets its files aside. Voters without files have none in the stop in which they are upgraded from format 24 or before.
 
 **Beside earlier releases.** The ledger is unchanged. The note has two more lines, which format 24 passes over, and one without them counts as unbroken from the start. A voter of format 24 cannot be asked, so the leader's word stands for it.
 That word also still decides on a note that has no inode (format 23) or no mark (a restore's).

@@ -12,45 +12,14 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ledger::{Fates, Lineage};
-use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use transport::Endpoint;
 
 use super::Datasets;
 use super::findings::{Findings, Sign};
-use crate::calls::{self, Question, Service};
+use super::guarantor::{PATIENCE, UnbrokenSince};
+use crate::calls;
 
-/// How long a voter is waited for, if its answer would decide.
-const PATIENCE: Duration = Duration::from_secs(15);
 const PAUSE: Duration = Duration::from_millis(250);
-
-/// The answer is a [mark](ledger::Standing::mark).
-#[derive(Serialize, Deserialize)]
-struct UnbrokenSince;
-
-impl Question for UnbrokenSince {
-    const SERVICE: Service = Service::Continuity;
-    type Answer = Option<u64>;
-}
-
-/// What this node says as a guarantor. Nothing until it has a vote, and has held its note against the ledger.
-pub(super) struct Continuity(watch::Sender<Option<u64>>);
-
-impl Continuity {
-    pub fn serve(endpoint: &Endpoint) -> Self {
-        let (sender, receiver) = watch::channel(None);
-        calls::answer(endpoint, move |UnbrokenSince| {
-            let mut since = receiver.clone();
-            async move { *timeout(PATIENCE, since.wait_for(Option::is_some)).await.ok()?.ok()? }
-        });
-        Self(sender)
-    }
-
-    pub fn unbroken_since(&self) -> Option<u64> {
-        *self.0.borrow()
-    }
-}
 
 impl Datasets {
     /// Nobody could ask a cluster of one.
@@ -58,7 +27,7 @@ impl Datasets {
         self.ledger.has_a_vote() && !self.ledger.is_alone()
     }
 
-    /// Lasts as long as the node. Whenever that gets a vote, it makes a note and learns what the other voters know.
+    /// Lasts as long as the node. Whenever that gets a vote, it learns what the other voters know, and notes that.
     pub(super) async fn keep_vouching(&self) {
         if self.ledger.is_alone() {
             return std::future::pending().await;
@@ -67,12 +36,13 @@ impl Datasets {
         loop {
             self.ledger.until_vote_is(true).await;
             drop(self.askers.next_note().await);
-            let earlier = self.continuity.unbroken_since().and_then(|mark| mark.checked_sub(1));
-            if let Some(mark) = earlier
-                && self.is_vouched_for(mark).await
-            {
-                drop(self.askers.next_note().await);
+            if let Some(earlier) = self.guarantee.unbroken_since().and_then(|mark| mark.checked_sub(1)) {
+                self.is_vouched_for(earlier).await;
             }
+            while self.ledger.has_a_vote() && !self.ledger.has_logged_a_file() {
+                sleep(PAUSE).await;
+            }
+            drop(self.askers.next_note().await);
             self.ledger.until_vote_is(false).await;
         }
     }
@@ -88,10 +58,10 @@ impl Datasets {
         // The ledger may have a disk of its own, and have gone back alone.
         let note = findings.note.as_ref().filter(|it| it.mark.is_some() && !self.ledger.is_from_a_copy());
         let noted = note.map(|it| it.unbroken_since);
-        let known = self.continuity.unbroken_since().or(noted).filter(|_| sign == Sign::Unbroken);
+        let known = self.guarantee.unbroken_since().or(noted).filter(|_| sign == Sign::Unbroken);
         // The others hear this at once, or copies would wait for each other.
         let since = known.or(fates.standing.map(|it| it.mark));
-        self.continuity.0.send_replace(since.filter(|_| self.is_a_guarantor()));
+        self.guarantee.set(since.filter(|_| self.is_a_guarantor()));
         match sign {
             Sign::Unbroken => false,
             Sign::Copied { mark } => self.ledger.is_alone() || !self.is_vouched_for(mark).await,
@@ -113,8 +83,7 @@ impl Datasets {
             }
             vouching.extend(answers.next().await.and_then(Result::ok).filter(|&since| since <= mark));
         }
-        let since = vouching.into_iter().max();
-        self.continuity.0.send_modify(|own| *own = since.min(*own));
+        self.guarantee.extend_to(vouching.into_iter().max().unwrap_or(mark));
         true
     }
 

@@ -105,9 +105,9 @@ impl Disk {
         }
     }
 
-    /// Returns once the note would survive a loss of power. A folder without files keeps one only if it `is_a_guarantor`.
-    pub(super) fn keep_note(&self, note: &Note, is_a_guarantor: bool) -> io::Result<()> {
-        if !is_a_guarantor && self.remove_note_if_empty() {
+    /// Returns once the note would survive a loss of power. A folder without files keeps none, unless `even_if_empty`.
+    pub(super) fn keep_note(&self, note: &Note, even_if_empty: bool) -> io::Result<()> {
+        if !even_if_empty && self.remove_note_if_empty() {
             return Ok(());
         }
         let _lock = self.history.lock();

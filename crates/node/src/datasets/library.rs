@@ -19,10 +19,10 @@ use super::ailments::Ailments;
 use super::askers::Askers;
 use super::cache::{Cache, Lease, Origin};
 use super::content::{FILES, Verified};
-use super::continuity::Continuity;
 use super::disk::Disk;
 use super::files::{File, Files, Named};
 use super::findings::Findings;
+use super::guarantor::Guarantee;
 use super::parts::{Download, Parts};
 use super::repairs::Repairs;
 use super::rows::Rows;
@@ -67,7 +67,7 @@ pub struct Datasets {
     /// For the sweep, which takes them.
     pub(super) first_findings: Mutex<Findings>,
     pub(super) askers: Arc<Askers>,
-    pub(super) continuity: Continuity,
+    pub(super) guarantee: Guarantee,
     pub(super) set_aside: Mutex<Option<api::SetAside>>,
 }
 
@@ -79,7 +79,7 @@ impl Datasets {
         account: Arc<Account>,
         threads: usize,
     ) -> Self {
-        let continuity = Continuity::serve(&endpoint);
+        let guarantee = Guarantee::serve(&endpoint);
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let own = ledger.clone();
         let disk = Disk::open(folder).leaving_room().noting(move || own.lineage());
@@ -107,7 +107,7 @@ impl Datasets {
             repairs,
             first_findings,
             askers,
-            continuity,
+            guarantee,
             set_aside: Mutex::default(),
             transfers: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),

@@ -146,6 +146,8 @@ impl Datasets {
         let (listed, saved, mut set_aside, written) = blocking(look).await;
         // A guarantor has a note to renew even if it has no file.
         let is_note_due = (written.is_some() || self.is_a_guarantor()) && matches!(scope, Scope::All);
+        // It makes none before the cluster has a file, so that the folder may still be given a disk of its own.
+        let keeps_a_note = self.is_a_guarantor() && (written.is_some() || self.ledger.has_logged_a_file());
         // The first save has begun a note.
         findings.note = findings.note.take().or(written.map(|(note, _)| note));
         findings.erasable.extend(&saved);
@@ -180,12 +182,12 @@ impl Datasets {
         }
         let last = findings.note.as_ref().filter(|_| !went_back);
         let mark = fates.standing.map(|it| it.mark).or(last.and_then(|it| it.mark));
-        let unbroken_since = self.continuity.unbroken_since().or(mark).unwrap_or_default();
+        let unbroken_since = self.guarantee.unbroken_since().or(mark).unwrap_or_default();
         let mut note =
             Note { name: history.name(), deletions: last.and_then(|it| it.deletions), mark, unbroken_since };
         let deletions = if matches!(scope, Scope::All) { fates.condemnations } else { condemnations };
 
-        let (disk, aside, is_a_guarantor) = (self.files.disk().clone(), aside.clone(), self.is_a_guarantor());
+        let (disk, aside) = (self.files.disk().clone(), aside.clone());
         let (cache, forms, doubtful) = (self.cache.clone(), self.forms.clone(), findings.doubtful.clone());
         let (unwanted, to_erase) = ([fates.deleted, fates.unknown].concat(), going.clone());
         let (note, is_noted, doubtful, left, listing) = blocking(move || {
@@ -203,7 +205,7 @@ impl Datasets {
                 note.deletions = note.deletions.max(Some(deletions));
             }
             // Until all is set aside, the old note must tell the next process to do so.
-            let is_noted = is_listed && doubtful.is_empty() && disk.keep_note(&note, is_a_guarantor).is_ok();
+            let is_noted = is_listed && doubtful.is_empty() && disk.keep_note(&note, keeps_a_note).is_ok();
             (note, is_noted, doubtful, left, aside.review(&set_aside, &HashSet::from_iter(unwanted)))
         })
         .await;

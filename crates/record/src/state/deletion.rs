@@ -107,6 +107,11 @@ impl State {
         era
     }
 
+    /// It may be on its way, or deleted.
+    pub fn knows_a_file(&self) -> bool {
+        !self.files.is_empty()
+    }
+
     pub fn expected_uploads(&self) -> &BTreeMap<Digest, u64> {
         &self.expected_uploads
     }
