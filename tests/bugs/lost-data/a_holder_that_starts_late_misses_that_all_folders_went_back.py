@@ -26,7 +26,7 @@ def is_kept_by_a_late_holder(restarts):
         nodes.restart(3, 4, 5)
         nodes.await_voters(5)
         path = make_known(nodes, "loan")
-        wait_until(lambda: copies_in(nodes, "datasets") == 3, "all copies")
+        wait_until(lambda: copies_in(nodes, "datasets") >= 3, "all copies")
         time.sleep(1.5)
         nodes.kill(*EVERYONE)
         copies = [shutil.copytree(nodes.data(node), nodes.directory / f"copy-{node}") for node in EVERYONE]

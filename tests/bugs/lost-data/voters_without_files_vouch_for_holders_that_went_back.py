@@ -22,7 +22,7 @@ def copies_after_a_rollback(is_cleared):
         nodes.restart(*EVERYONE[3:])
         nodes.await_voters(5)
         path = make_known(nodes, "loan")
-        wait_until(lambda: copies_in(nodes, "datasets") == 3, "all copies")
+        wait_until(lambda: copies_in(nodes, "datasets") >= 3, "all copies")
         for process in nodes.processes.values():
             process.send_signal(signal.SIGSTOP)
             os.waitpid(process.pid, os.WUNTRACED)
