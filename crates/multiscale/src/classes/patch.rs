@@ -27,6 +27,8 @@ const LATE_SITES: usize = 8_192;
 const LATE_PARTS: usize = 3;
 /// The near pairs of level 1 above more early sites than this would not all be kept until they are read.
 const MOST_EARLY_SITES: usize = 400_000;
+/// A borrower takes about this many times as long over a patch of level 1, since it makes the near pairs again.
+const BORROWED_TIME: usize = 3;
 
 /// A node's finest patches that go before level 1, and the others. The smooth quads of the first are
 /// [handed up](crate::matrix::Maker::handing_up) while they are at hand, where level 1 would make them from the entries again.
@@ -128,7 +130,17 @@ impl TaskClass<1> for Patches {
     }
 
     fn may_lend(&self, at @ [patch]: [usize; 1]) -> bool {
-        is_late(&self.0.shape, patch) || is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
+        let Context { setup, shape, .. } = &*self.0;
+        match shape.level_of(patch).0 {
+            0 => is_late(shape, patch) || self.inputs(at, 0).is_empty(),
+            // No band then waits for what it hands up, and no trace for what it notes.
+            1 => shape.bands_go_first() && setup.predictors.is_kept() && self.0.matrices() == 1,
+            _ => false,
+        }
+    }
+
+    fn backlog_to_lend(&self, [patch]: [usize; 1]) -> usize {
+        if is_finest(&self.0.shape, patch) { 0 } else { BORROWED_TIME }
     }
 
     /// Its readers live where it does, so it travels only to a node that has borrowed one of them.

@@ -144,3 +144,49 @@ fn many_lost_questions_take_few_ticks_to_ask_again() {
     let ticks = (0..10 * POINTS).position(is_ready).expect("it comes to an end");
     assert!(ticks < POINTS / 5, "{ticks}");
 }
+
+/// The first of two nodes has six tiles that it may lend. The last two are cheap to lend, and the others dear.
+struct Lender;
+
+#[rustfmt::skip]
+impl Graph for Lender {
+    type Tile = usize;
+    type Summary = ();
+    type Format = ();
+    type Task = ();
+    fn nodes(&self) -> usize { 2 }
+    fn tiles(&self, node: usize) -> Box<dyn Iterator<Item = usize> + Send> { Box::new((0..6).filter(move |_| node == 0)) }
+    fn home(&self, _: usize) -> Home { Home { node: 0, strand: 0 } }
+    fn rank(&self, tile: usize) -> u64 { tile as u64 }
+    fn last_reader(&self, tile: usize) -> u64 { tile as u64 }
+    fn may_lend(&self, _: usize) -> bool { true }
+    fn backlog_to_lend(&self, tile: usize) -> usize { if tile < 4 { 3 } else { 0 } }
+    fn priority(&self, tile: usize, _: u32) -> u64 { ROUTINE + tile as u64 }
+    fn steps(&self, _: usize) -> u32 { 1 }
+    fn inputs(&self, _: usize, _: u32) -> Inputs<Self> { Inputs::<Self>::new() }
+    fn plan(&self, _: usize, _: u32, _: &[&()]) -> Plan<Self> { Plan::Conclude(()) }
+    fn room(&self, _: &Read<Self>, (): &()) -> u64 { 0 }
+}
+
+impl Kernel for Lender {
+    type Graph = Self;
+    type State = ();
+    type Data = ();
+
+    fn run(&self, _: Stint<Self>) -> Outcome<Self> {
+        Outcome::Finished((), None)
+    }
+}
+
+#[test]
+fn a_dear_tile_is_lent_after_all_cheap_ones_and_only_if_it_would_wait_long() {
+    let limits = Limits { open_tiles: 6, borrowing_reach: 1, ..LIMITS };
+    let mut engine = Engine::<Lender>::new(Arc::new(Lender), 0, limits);
+    engine.take_stint().expect("its tiles are ready");
+    (0..6).for_each(|_| engine.hear(1, Note::Idle));
+    let lent = engine.actions().filter_map(|action| match action {
+        Action::Tell(1, Note::Lend(tile)) => Some(tile),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(lent), [4, 5, 3]);
+}
