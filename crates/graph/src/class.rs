@@ -145,6 +145,11 @@ pub trait TaskClass<const N: usize>: Send + Sync + 'static {
         false
     }
 
+    /// See [`ptg::Graph::backlog_to_lend`].
+    fn backlog_to_lend(&self, _at: [usize; N]) -> usize {
+        0
+    }
+
     /// About what share of the tile's stage is done when a node has come to this tile.
     fn progress(&self, _at: [usize; N]) -> f64 {
         0.0

@@ -186,6 +186,10 @@ impl Graph for LikelihoodGraph {
         self.class(tile).may_lend(tile)
     }
 
+    fn backlog_to_lend(&self, tile: Tile) -> usize {
+        self.class(tile).backlog_to_lend(tile)
+    }
+
     fn is_portable(&self, tile: Tile) -> bool {
         tile.class.is_self_contained()
     }
@@ -358,6 +362,7 @@ pub(super) trait AnyClass: Send + Sync {
     fn is_local(&self, tile: Tile) -> bool;
     fn sequel(&self, tile: Tile) -> Option<Tile>;
     fn may_lend(&self, tile: Tile) -> bool;
+    fn backlog_to_lend(&self, tile: Tile) -> usize;
     fn priority(&self, tile: Tile, step: usize) -> u64;
     fn progress(&self, tile: Tile) -> f64;
     fn steps(&self, tile: Tile) -> usize;
@@ -409,6 +414,10 @@ impl<const N: usize, C: TaskClass<N>> AnyClass for Erased<N, C> {
 
     fn may_lend(&self, tile: Tile) -> bool {
         self.0.may_lend(tile.indices())
+    }
+
+    fn backlog_to_lend(&self, tile: Tile) -> usize {
+        self.0.backlog_to_lend(tile.indices())
     }
 
     fn priority(&self, tile: Tile, step: usize) -> u64 {

@@ -76,6 +76,10 @@ impl AnyClass for Second {
         false
     }
 
+    fn backlog_to_lend(&self, _: Tile) -> usize {
+        0
+    }
+
     fn priority(&self, tile: Tile, step: usize) -> u64 {
         // Most tiles end with their first step, which takes no time. It goes before the node's counters are read.
         step.checked_sub(1).map_or(Stage::SecondPass.start(), |step| later(self.class.priority(tile, step)))

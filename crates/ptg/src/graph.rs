@@ -86,6 +86,12 @@ pub trait Graph: Sized + 'static {
         false
     }
 
+    /// For such a tile that takes a borrower much longer than its owner: how many of the owner's stints must come before it. It is
+    /// then lent only when no other can be.
+    fn backlog_to_lend(&self, _tile: Self::Tile) -> usize {
+        0
+    }
+
     /// Whether an heir may take a copy of this tile in place of making it again. Its tasks must leave nothing on their
     /// node that later tasks cannot do without, except those of its [sequel](Self::sequel).
     fn is_portable(&self, _tile: Self::Tile) -> bool {

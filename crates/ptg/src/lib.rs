@@ -11,6 +11,7 @@ mod protocol;
 pub mod sim;
 mod slice;
 
+pub use engine::TRIAL;
 pub use engine::{Cellar, Engine, Limits, Room, Stall};
 pub use graph::{
     Form, Graph, Inputs, Kernel, MAX_INPUTS, MAX_READS, Outcome, Plan, ROUTINE, Read, Reads, Step, Stint,

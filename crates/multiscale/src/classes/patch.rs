@@ -128,7 +128,13 @@ impl TaskClass<1> for Patches {
     }
 
     fn may_lend(&self, at @ [patch]: [usize; 1]) -> bool {
-        is_late(&self.0.shape, patch) || is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
+        is_late(&self.0.shape, patch)
+            || is_finest(&self.0.shape, patch) && self.inputs(at, 0).is_empty()
+            || self.0.shape.level_of(patch).0 == 1 && self.0.shape.bands_go_first()
+    }
+
+    fn backlog_to_lend(&self, [patch]: [usize; 1]) -> usize {
+        if is_finest(&self.0.shape, patch) { 0 } else { 3 }
     }
 
     /// Its readers live where it does, so it travels only to a node that has borrowed one of them.

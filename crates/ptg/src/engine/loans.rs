@@ -11,6 +11,15 @@ use super::chain::Chain;
 use super::{Engine, Summary, Tile};
 use crate::{Action, Graph, Kernel, Node, Note};
 
+/// TRIAL
+pub static TRIAL: [std::sync::atomic::AtomicUsize; 2] = [const { std::sync::atomic::AtomicUsize::new(0) }; 2];
+fn trial(nth: usize) -> usize {
+    match TRIAL[nth].load(std::sync::atomic::Ordering::Relaxed) {
+        0 => std::env::var(["BACKLOG", "FAR"][nth]).map_or([3, 2][nth], |it| it.parse().unwrap()),
+        set => set,
+    }
+}
+
 pub(super) struct Loans<T> {
     /// The ready tiles that [may be lent](Graph::may_lend), by priority.
     pub ready: BTreeSet<(u64, T)>,
@@ -42,16 +51,30 @@ impl<K: Kernel> Engine<K> {
             std::mem::take(&mut self.loans.unasked).into_iter().for_each(|node| self.tell(node, Note::Idle));
         }
         while !self.loans.idle.is_empty() {
-            let next = self.to_run.peek().map(|&Reverse(next)| next);
-            let Some(&entry) = self.loans.ready.iter().find(|&&entry| Some(entry) != next) else { return };
+            let Some(entry) = self.next_to_lend() else { return };
             let nearest = self.loans.idle.iter().copied().min_by_key(|node| node.abs_diff(self.me));
             let borrower = nearest.expect("some node is idle");
+            if self.graph.backlog_to_lend(entry.1) > 0 && borrower.abs_diff(self.me) > trial(1) {
+                return;
+            }
             self.loans.idle.remove(&borrower);
             self.loans.ready.remove(&entry);
             self.to_run.retain(|&Reverse(other)| other != entry);
             self.loans.lent.insert(entry.1, borrower);
             self.tell(borrower, Note::Lend(entry.1));
         }
+    }
+
+    /// The most urgent tile that is cheap to lend, or else the last dear one, if that has long enough to wait here.
+    fn next_to_lend(&self) -> Option<(u64, Tile<K>)> {
+        let next = self.to_run.peek().map(|&Reverse(next)| next);
+        let is_cheap = |&&entry: &&(u64, Tile<K>)| self.graph.backlog_to_lend(entry.1) == 0;
+        let dear = || {
+            let last = self.loans.ready.last().filter(|last| !is_cheap(last))?;
+            let before = self.to_run.iter().filter(|Reverse(other)| other < last).count();
+            (self.running.len() + before >= trial(0)).then_some(last)
+        };
+        self.loans.ready.iter().filter(is_cheap).find(|&&entry| Some(entry) != next).or_else(dear).copied()
     }
 
     /// Opens another node's tile, unless this node has found work since it asked for some.

@@ -32,6 +32,7 @@ use self::catalog::Catalog;
 use self::chain::{Chain, Lane};
 use self::copies::Copies;
 use self::loans::Loans;
+pub use self::loans::TRIAL;
 use self::mail::{Letter, Mail};
 use self::spares::Spares;
 pub use self::spares::{Cellar, Room};
