@@ -97,6 +97,9 @@ fn count_busy<P: Program>(shared: &Shared<P>, worker: usize, took: Duration, use
 fn prepare<P: Program>(shared: &Shared<P>, worker: usize, id: u64, me: usize, duty: &Duty<P>) -> Ended<P> {
     let (started, before) = (Instant::now(), crate::thread_time());
     let place = Place { me, receive_budget: shared.config.receive_budget, busy: shared.busy.clone() };
+    use transport::lab::on;
+    ptg::TRIAL[0].store(if on(64) { 3 } else if on(128) { 2 } else { 1_000 }, std::sync::atomic::Ordering::Relaxed);
+    ptg::TRIAL[1].store(if on(256) { 1 } else { 9 }, std::sync::atomic::Ordering::Relaxed);
     let start = |program| Run::new(program, me, shared.config.threads);
     let run = contain(|| (duty.prepare)(place).map(start)).map_err(P::panicked)??;
     count_busy(shared, worker, started.elapsed(), crate::thread_time().saturating_sub(before));

@@ -33,7 +33,7 @@ pub fn option(fd: i32, level: i32, name: i32, value: i32) {
 }
 
 pub fn start(endpoint: crate::Endpoint) {
-    let variants = std::env::var("TRIAL").unwrap_or("0,3,15,1,12,19,32".into());
+    let variants = std::env::var("TRIAL").unwrap_or("0,64,67".into());
     let variants = Vec::from_iter(variants.split(',').map(|it| it.parse::<u32>().unwrap()));
     let window: f64 = std::env::var("TRIAL_SECONDS").map_or(12.0, |it| it.parse().unwrap());
     let folder = std::env::var("TRIAL_LOG").or(std::env::var("OUT")).unwrap_or("/tmp".into());
