@@ -1,6 +1,6 @@
 # Packets, wake-ups and the gap between two points
 
-> Fewer acknowledgements and other scheduling gained nothing on 42 machines; where a point's waits lie; a quicker submission.
+> Fewer acknowledgements, other scheduling and loans of level 1 gained nothing on 42 machines; where a point's waits lie; a quicker submission.
 
 **Problem.** On one-core machines a sixth of a core goes to sending, and a fifth to waiting. The aim was half the packets and wake-ups, and a shorter critical path. **The first is missed, and the second gains little.**
 
@@ -45,16 +45,31 @@ Pricing was mostly the same few Matérn covariances, worked out again for each m
 |---|---|---|---|
 | pricing: before, after | 7.0, 1.5 | 5.8, 1.2 | 8.7, 1.7 |
 
-That is a third of a per cent of a large point, and 1% of one on 24,000 sites.
+On 42 machines it went from 9.1 to 2.2 ms, on two different sets of them. That is a third of a per cent of a large point, and 1% of one on 24,000 sites.
 
 ## Where the waits lie
 
 These are from ten traces of that path. The tasks before the probes took a node 0.80 s, and the last regression ended at 1.03. The far field began 0.05 later. The median node's products ended at 1.71 s, and the last one's at 1.84. The end came 0.10 after that.
 
-| Not built | Why |
+### What lost: level 1 as a last resort
+
+In half of those traces the last node had lent all its finest patches, and had four to nine of level 1 left. An [earlier trial](idle-time.md) lent those like any others. So 8bfd85ac lends one only when no finest patch is left,
+and three stints come before it. We expected 3%. In 1bb0642e it took turns with the old rule on two further gangs of 42, for 32 to 38 points each:
+
+| Wait over tasks, good to about 0.03 | As it was | With those loans | And fewer acknowledgements |
+|---|---|---|---|
+| `cities` | 1.81 | 1.79 | 1.80 |
+| `medium` | 1.79 | 1.82 | 1.81 |
+
+The loans that we saw on the last nodes took the borrower 70 to 230 ms, where an owner takes 20 to 100, and were then often the last regression themselves. It was not kept.
+
+### Not built
+
+| Option | Why not |
 |---|---|
 | A partition that spreads its slack, or knows each span's cost | The last nodes often get no span. But in a model of the shares' loop, with span costs and speeds fitted to the traces, none of these gained 1%. A machine's passing stalls decide |
 | Sparing the hosts of the top levels more | They are a third of the nodes, and had the last regression in 8 of these traces, and in 4 of 12 from other paths. But here they end their products 25 to 50 ms before the others, so that would only move the wait |
 | No barrier before the far field | By our estimate 0.13 s. But both the list of strays and the tolerances would have to go, and a block that searches can reach any span |
 | Looking at the moments' seals while a node waits for the regressions | The look takes 27 ms, and on the last nodes it holds up the subtotals. Up to 20 ms, but each class would have to say whether it reads moments |
 | Signs of life that ride on parcels going the other way | At most 8% of the packets, which the table shows to be worth nothing |
+| A shorter pilot | On `medium` building the evaluation took the median member 28 ms and the last one 95, against 9 and 41 on `cities`. That is probably the pilot, and 1 to 2% of a point. A guess from the last point would change what the budgets are tuned to |
