@@ -89,7 +89,7 @@ enum Way {
     },
     /// To this tolerance.
     Series(f64),
-    Interpolated(Grid),
+    Interpolated(Box<Grid>),
 }
 
 struct Grid {
@@ -195,7 +195,7 @@ impl Expander {
         }
         let grid =
             Grid { cuboid: Cuboid { centre, half, ..*a }, orders, error, tolerance, most_order, is_precise };
-        (error <= 2.0 * tolerance).then_some(Plan(Way::Interpolated(grid)))
+        (error <= 2.0 * tolerance).then(|| Plan(Way::Interpolated(Box::new(grid))))
     }
 
     /// Writes the covariances of the sums of two boxes, as [`Polynomial::translate`] does. Returns a bound on their
@@ -211,7 +211,7 @@ impl Expander {
         (quads, mask): (&mut [Quad; PANEL], Mask),
     ) -> f64 {
         let grid = match &plan.0 {
-            Way::Interpolated(grid) => grid,
+            Way::Interpolated(grid) => &**grid,
             &Way::Series(tolerance) => {
                 let series = self.series.as_ref().expect("it made the plan");
                 return series.expand([a, b], tolerance, (quads, mask));

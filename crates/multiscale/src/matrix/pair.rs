@@ -9,6 +9,8 @@ use tile::{Fingerprint, PANEL, QUADS_IN_PANEL, Quad};
 
 /// The first quad, between the smooth variables.
 pub(crate) const SMOOTH: Mask = 1;
+/// The quads of the later cell's smooth variables. Only earlier details are predictors, so most readers want no others.
+pub(crate) const FIRST_ROW: Mask = 0x1111;
 pub(crate) const ALL: Mask = Mask::MAX;
 
 /// One for each pair of cells of two blocks, by its [`slot`].

@@ -53,6 +53,7 @@ thread_local! {
 }
 
 impl Family {
+    #[inline]
     pub fn current() -> Self {
         static CHOSEN: LazyLock<Family> = LazyLock::new(Family::choose);
         #[cfg(test)]
@@ -122,6 +123,7 @@ impl Family {
         self.0
     }
 
+    #[inline(always)]
     pub(super) fn run<J: Job>(self, job: J) -> J::Output {
         match self.0 {
             // SAFETY: a family is made only when the CPU has its features.
@@ -130,7 +132,13 @@ impl Family {
             // SAFETY: likewise, and each of these includes AVX-512.
             #[cfg(target_arch = "x86_64")]
             Kind::Avx512 | Kind::Avx512Bf16 | Kind::Amx => unsafe { x86::with_avx512(job) },
-            _ => job.run(Portable),
+            _ => portably(job),
         }
     }
+}
+
+/// It is kept apart, so that a caller which takes another family does not set up this one's frame, or copy the job.
+#[inline(never)]
+fn portably<J: Job>(job: J) -> J::Output {
+    job.run(Portable)
 }

@@ -15,6 +15,7 @@ pub fn fingerprint(numbers: &[f64]) -> Fingerprint {
 }
 
 /// Writes the fingerprint of each quad of a square that the mask has.
+#[inline(always)]
 pub fn fingerprints(sums: &mut [Fingerprint; PANEL], quads: &[Quad; PANEL], mut mask: Mask) {
     crate::vectorized(
         #[inline(always)]

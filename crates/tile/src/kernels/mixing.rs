@@ -3,6 +3,8 @@
 //! A block's *panel* `k` is made of quad `k` of each cell. After each cell's own rotation, a *mixing* rotates the first
 //! two panels together.
 
+use std::mem::MaybeUninit;
+
 use super::family::{Family, Job};
 use super::fingerprint::{self, Fingerprint};
 use super::quads::{Mask, QUAD, QUADS_IN_PANEL, Quad, combine, combine_rows, fetch, row_sums};
@@ -153,13 +155,15 @@ impl<const N: usize> Job for Rotate<'_, N> {
     fn run<I: Isa>(self, isa: I) {
         let (Self { quads, chosen, squares, bases: [rows, columns] }, wanted) =
             (self, const { quads_of_cell(N) });
-        let Aligned(unmixed) = &mut Aligned([[BLANK; MIXED_QUADS]; CELLS]);
         let Aligned(panels) = &mut Aligned([[[[0.0; QUAD]; QUAD]; CELLS]; QUADS_IN_PANEL]);
+        // Clearing these would take 16 kB of stores.
+        let mut unmixed =
+            [[const { MaybeUninit::<Aligned<[[f64; PANEL]; QUAD]>>::uninit() }; MIXED_QUADS * CELLS]; CELLS];
         if columns.mixing.is_some() {
-            for (squares, unmixed) in squares.iter().zip(&mut *unmixed) {
+            for (squares, unmixed) in squares.iter().zip(&mut unmixed) {
                 for (c, (square, rotation)) in squares.iter().zip(columns.rotations).enumerate() {
-                    for (k, panel) in unmixed.iter_mut().enumerate() {
-                        panel.as_chunks_mut().0[c] = combine(isa, square, |r, v| rotation[r][k * QUAD + v]).0;
+                    for k in 0..MIXED_QUADS {
+                        unmixed[k * CELLS + c].write(combine(isa, square, |r, v| rotation[r][k * QUAD + v]));
                     }
                 }
             }
@@ -174,7 +178,10 @@ impl<const N: usize> Job for Rotate<'_, N> {
                     .for_each(|quad| fetch(quad));
                 let Aligned(half) = &match columns.mixing.and_then(|mixing| mixing.get(k)) {
                     Some(mixing) => {
-                        combine(isa, unmixed[r].as_flattened(), |r, v| mixing.as_flattened()[r][c * QUAD + v])
+                        // SAFETY: with a mixing all were written, and they lie end to end.
+                        let unmixed =
+                            unsafe { &*unmixed[r].as_ptr().cast::<[[f64; PANEL]; MIXED_QUADS * PANEL]>() };
+                        combine(isa, unmixed, |r, v| mixing.as_flattened()[r][c * QUAD + v])
                     }
                     None => combine(isa, &squares[r][c], |r, v| columns.rotations[c][r][k * QUAD + v]),
                 };

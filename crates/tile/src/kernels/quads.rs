@@ -44,12 +44,14 @@ pub(super) fn fetch(quad: *const Quad) {
 }
 
 /// Writes at least those quads of `rows' square columns` that the mask has, for two rotations. Their bits do not depend on it.
+#[inline(always)]
 pub fn rotate(quads: &mut [Quad; PANEL], mask: Mask, square: &Square, [rows, columns]: [&Square; 2]) {
     Family::current().run(Rotate::<false> { quads, mask, square, rows, columns });
 }
 
 /// The same from the transpose of the square, and with other roundings. It is quick if few rows of quads are wanted, and
 /// [`rotate`] if few columns are.
+#[inline(always)]
 pub fn rotate_transposed(
     quads: &mut [Quad; PANEL],
     mask: Mask,
@@ -122,29 +124,50 @@ pub(super) fn combine<I: Isa>(
 /// The same in at least so many of their first `rows`.
 #[inline(always)]
 pub(super) fn combine_rows<I: Isa>(
-    _: I,
+    isa: I,
     columns: &[[f64; PANEL]],
     rows: usize,
     weight: impl Fn(usize, usize) -> f64,
 ) -> Aligned<[[f64; PANEL]; QUAD]> {
     let (mut combined, lanes) = (Aligned([[0.0; PANEL]; QUAD]), I::Double::LANES);
     for lane in (0..rows.min(PANEL)).step_by(2 * lanes) {
-        // SAFETY: the first argument proves the features, and two vectors divide a panel.
-        unsafe {
-            let mut sums = [[I::Double::zero(); 2]; QUAD];
-            for (c, column) in columns.iter().enumerate() {
-                let start = column.as_ptr().add(lane);
-                let column = [I::Double::load(start), I::Double::load(start.add(lanes))];
-                for (v, sums) in sums.iter_mut().enumerate() {
-                    let weight = I::Double::splat(weight(c, v));
-                    *sums = [column[0].mul_add(weight, sums[0]), column[1].mul_add(weight, sums[1])];
-                }
-            }
-            for (column, sums) in combined.0.iter_mut().zip(sums) {
-                sums[0].store(column.as_mut_ptr().add(lane));
-                sums[1].store(column.as_mut_ptr().add(lane + lanes));
-            }
+        match rows - lane <= lanes {
+            true => combine_lanes::<I, 1>(isa, columns, lane, &weight, &mut combined.0),
+            false => combine_lanes::<I, 2>(isa, columns, lane, &weight, &mut combined.0),
         }
     }
     combined
+}
+
+/// The same in one or two vectors from this `lane` on, which is a multiple of two vectors.
+#[inline(always)]
+fn combine_lanes<I: Isa, const M: usize>(
+    _: I,
+    columns: &[[f64; PANEL]],
+    lane: usize,
+    weight: &impl Fn(usize, usize) -> f64,
+    combined: &mut [[f64; PANEL]; QUAD],
+) {
+    let lanes = I::Double::LANES;
+    // SAFETY: the first argument proves the features, and two vectors divide a panel.
+    unsafe {
+        let mut sums = [[I::Double::zero(); M]; QUAD];
+        for (c, column) in columns.iter().enumerate() {
+            let mut entries = [I::Double::zero(); M];
+            for (m, entries) in entries.iter_mut().enumerate() {
+                *entries = I::Double::load(column.as_ptr().add(lane + m * lanes));
+            }
+            for (v, sums) in sums.iter_mut().enumerate() {
+                let weight = I::Double::splat(weight(c, v));
+                for (sum, entries) in sums.iter_mut().zip(entries) {
+                    *sum = entries.mul_add(weight, *sum);
+                }
+            }
+        }
+        for (column, sums) in combined.iter_mut().zip(sums) {
+            for (m, sum) in sums.into_iter().enumerate() {
+                sum.store(column.as_mut_ptr().add(lane + m * lanes));
+            }
+        }
+    }
 }

@@ -16,8 +16,8 @@ use crate::{Aligned, PANEL};
 const ORDER: usize = 20;
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
-/// The most terms of the second cell that are summed together.
-const GROUP: usize = 8;
+/// The most terms of the second cell that are summed together: those below degree 8.
+const GROUP: usize = 20;
 const TERMS: usize = Radial::terms(ORDER);
 
 /// One moment of each of four variables: its real part, and then its imaginary part.
@@ -46,6 +46,16 @@ static OFFSETS: [u32; TERMS] = {
         nth += 1;
     }
     offsets
+};
+
+/// The numbers from zero, each twice over.
+static COUNTING: Aligned<[[f64; 2]; ORDER]> = {
+    let (mut pairs, mut nth) = ([[0.0; 2]; ORDER], 0);
+    while nth < ORDER {
+        pairs[nth] = [nth as f64; 2];
+        nth += 1;
+    }
+    Aligned(pairs)
 };
 
 /// One pair of cells, and the function between them.
@@ -282,7 +292,7 @@ impl Job for Expanding<'_> {
             match (I::Double::LANES, next) {
                 (2, _) => self.translate::<I, 4, 6>(isa, [r; 2], later),
                 (4, _) => self.translate::<I, 2, 6>(isa, [r; 2], later),
-                (_, Some(next)) => self.translate::<I, 2, GROUP>(isa, [r, next], later),
+                (_, Some(next)) => self.translate::<I, 2, 8>(isa, [r, next], later),
                 (_, None) => self.translate::<I, 1, GROUP>(isa, [r; 2], later),
             }
             later = 0;
@@ -422,9 +432,12 @@ impl Expanding<'_> {
         let (Aligned(table), &Facing { order, curvature, ref derivatives, .. }) =
             (&mut self.room.laplacians[0], self.facing);
         let Aligned([own, next]) = &mut Aligned([[0.0; ORDER + 4]; 2]);
-        for n in 0..ORDER {
-            (table[n][0], [own[n], next[n]]) = ([derivatives[n]; 2], laplacian(n, curvature));
+        for n in 0..own.len() {
+            [own[n], next[n]] = laplacian(n, curvature);
         }
+        unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+            table[n][0] = [derivatives[n]; 2];
+        });
         // Or the compiler would keep the factors in registers, and spill them.
         let (own, next) = std::hint::black_box((&*own, &*next));
         'powers: for power in 1..order.div_ceil(2).min(POWERS) {
@@ -452,8 +465,14 @@ impl Expanding<'_> {
             (&mut *self.room, self.facing);
         // By the difference of the two `m`.
         let Aligned(factors) = &mut Aligned([[0.0; 2]; ORDER]);
-        for (apart, factors) in factors.iter_mut().enumerate() {
-            *factors = [-curvature * apart as f64, 1.0 * apart as f64];
+        for lane in (0..2 * ORDER).step_by(I::Double::LANES) {
+            // SAFETY: the argument proves the features, and vectors divide the pairs.
+            unsafe {
+                let apart = I::Double::load(COUNTING.0.as_ptr().cast::<f64>().add(lane));
+                apart
+                    .mul(I::Double::splat_pair([-curvature, 1.0].as_ptr()))
+                    .store(factors.as_mut_ptr().cast::<f64>().add(lane));
+            }
         }
         let (factors, table) = (std::hint::black_box(&*factors), coefficients.as_mut_ptr().cast::<f64>());
         for first in (0..order).step_by(I::Double::LANES) {
@@ -527,13 +546,13 @@ impl<V: Complexes, const W: usize> Translation<'_, V, W> {
             let (mut sums, left) = ([[V::zero(); W]; GROUP], self.order - degree(0));
             let mut term = Radial::terms(left.min(self.side));
             // The rows' highest degree meets only the group's lowest, and each stage takes in one more.
-            unroll!(stage in [0 1 2 3 4] {
+            unroll!(stage in [0 1 2 3 4 5 6 7] {
                 let last = degree(G - 1) - degree(0);
                 let end = if stage < last { Radial::terms(left.saturating_sub(stage + 1).min(self.side)) } else { 0 };
                 while stage <= last && term > end {
                     term -= 1;
                     let (moments, row) = (self.from.add(term).read(), self.table.add(*OFFSETS.get_unchecked(term) as usize));
-                    unroll!(nth in [0 1 2 3 4 5 6 7] {
+                    unroll!(nth in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                         if exists(nth) && degree(nth) <= degree(0) + stage {
                             let [m, k] = exponents(nth);
                             let coefficient = V::splat_pair(row.add(2 * (m * POWERS + k)));
@@ -544,7 +563,7 @@ impl<V: Complexes, const W: usize> Translation<'_, V, W> {
                     });
                 }
             });
-            unroll!(nth in [0 1 2 3 4 5 6 7] {
+            unroll!(nth in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                 if exists(nth) {
                     self.to.add(G * NTH + nth).write(self.turn.apply(exponents(nth), sums[nth]));
                 }

@@ -14,16 +14,24 @@ const LANES: usize = 8;
 
 type Terms = [f64; DEGREES];
 
-/// Two series once the variable of each has been multiplied by its scale, and then the first terms of their product.
-#[inline(always)]
-pub fn product(series: [&Terms; 2], scales: [f64; 2]) -> ([Terms; 2], Terms) {
-    let Aligned(padded) = &mut Aligned([[0.0; LANES + DEGREES]; 2]);
-    let product = Family::current().run(Fusing(Product { series, scales, padded }));
-    (padded.each_ref().map(|it| *it.last_chunk().expect("it has more")), product)
+/// The room to multiply two series in: each after some zeros.
+#[derive(Default)]
+#[repr(align(64))]
+pub struct Product([[f64; LANES + DEGREES]; 2]);
+
+impl Product {
+    /// Two series once the variable of each has been multiplied by its scale, and then the first terms of their product.
+    #[inline(always)]
+    pub fn of(&mut self, series: [&Terms; 2], scales: [f64; 2]) -> ([&Terms; 2], Terms) {
+        let product = Family::current().run(Fusing(Multiplying { series, scales, padded: &mut self.0 }));
+        let [own, other] = &self.0;
+        ([own.last_chunk().expect("it has more"), other.last_chunk().expect("it has more")], product)
+    }
 }
 
 /// From a function's `derivatives` at one point, those at `step` from there, each times that power of the `scale`.
 /// Each is a sum of as many `steps` of Taylor's series, by Horner's rule.
+#[inline(always)]
 pub fn moved(derivatives: &[f64], steps: usize, [step, scale]: [f64; 2]) -> Terms {
     assert!(steps <= INVERSES.len() && steps + DEGREES <= derivatives.len() + 1);
     Family::current().run(Fusing(Moving { derivatives, steps, step, scale }))
@@ -92,14 +100,14 @@ unsafe fn scale<V: Vector<Word = f64>, const N: usize>(terms: &mut [V; N], x: f6
     }
 }
 
-struct Product<'a> {
+struct Multiplying<'a> {
     series: [&'a Terms; 2],
     scales: [f64; 2],
     /// For each scaled series, after some zeros. It is aligned for vectors.
     padded: &'a mut [[f64; LANES + DEGREES]; 2],
 }
 
-impl OnTerms for Product<'_> {
+impl OnTerms for Multiplying<'_> {
     #[inline(always)]
     unsafe fn run<V: Vector<Word = f64>, const N: usize>(self) -> [V; N] {
         // SAFETY: as the caller vouches. No load starts more than a vector before a series, or ends after it.
@@ -165,9 +173,11 @@ mod tests {
         let derivatives: [f64; 51] = from_fn(|n| 0.5_f64.powi(n as i32));
         let mut results = Family::available().into_iter().map(|family| {
             UNDER_TEST.set(Some(family));
-            (product([&exponential; 2], [0.3, 1.1]), moved(&derivatives, 28, [-0.2, 0.9]))
+            let mut room = Product::default();
+            let ([_, &second], product) = room.of([&exponential; 2], [0.3, 1.1]);
+            (second, product, moved(&derivatives, 28, [-0.2, 0.9]))
         });
-        let (([_, second], product), moved) = results.all_equal_value().expect("the families differ");
+        let (second, product, moved) = results.all_equal_value().expect("the families differ");
         for n in 0..DEGREES {
             assert!((second[n] / (exponential[n] * 1.1_f64.powi(n as i32)) - 1.0).abs() < 1e-14);
             assert!((product[n] / (exponential[n] * 1.4_f64.powi(n as i32)) - 1.0).abs() < 1e-14);
