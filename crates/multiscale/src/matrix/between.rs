@@ -1,5 +1,6 @@
 //! Choosing what to make and to keep of the pairs of cells between two blocks.
 
+use std::hint::select_unpredictable;
 use std::num::Wrapping;
 
 use farfield::Plan;
@@ -69,9 +70,8 @@ impl Between<'_> {
     fn complete(&self, mut masks: Masks) {
         // The next level wants the smooth quads of near blocks. At the finest, one costs less than finding out if they are near.
         let handed_up = if self.level == 0 || self.is_near() { SMOOTH } else { 0 };
-        for (_, cells) in children(self.blocks) {
-            let (mask, lacking) = (&mut masks[slot(cells)], !self.tile.mask(cells));
-            *mask = if *mask & lacking == 0 { 0 } else { (*mask | handed_up) & lacking };
+        for (mask, has) in masks.iter_mut().zip(self.tile.masks()) {
+            *mask = select_unpredictable(*mask & !has == 0, 0, (*mask | handed_up) & !has);
         }
         if self.level == 0 {
             let room = |cells| self.row.room(self.tile, cells, masks[slot(cells)]);
