@@ -206,7 +206,7 @@ impl Graph for LikelihoodGraph {
         }
     }
 
-    /// The end of the tile's stage, if that is announced together.
+    /// The end of the tile's stage, if that is announced together. A derivative's bands go a level at a time.
     fn news_waits_until(&self, tile: Tile) -> u64 {
         let pass = if tile.is_second() { Stage::SecondPass.start() } else { 0 };
         let rank = self.rank(tile) - pass;
@@ -216,6 +216,7 @@ impl Graph for LikelihoodGraph {
             (Class::Patch | Class::SentProbes, Some(Stage::EarlyPatches | Stage::Regress)) => {
                 Some(Stage::FinestPatches)
             }
+            (Class::Band, None) => return ROUTINE + Stage::end_of_first_key(rank),
             _ => stage,
         };
         stage.map_or(0, |stage| ROUTINE + pass + stage.end())

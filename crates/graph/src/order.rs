@@ -116,6 +116,11 @@ impl Stage {
         self.rank(0, 0, 0)
     }
 
+    /// The first rank after all that have the stage and the first key of this `rank`.
+    pub(super) fn end_of_first_key(rank: u64) -> u64 {
+        (rank + 1).next_multiple_of(1 << (KEY_BITS[0] + KEY_BITS[1]))
+    }
+
     /// The first rank after it.
     #[inline]
     pub fn end(self) -> u64 {
