@@ -28,7 +28,7 @@ const PIECE_TERMS: usize = 7;
 pub(crate) type Series = [f64; GROUP_TERMS];
 
 /// Five coefficients in one 256-bit load. The last two terms are below 2e-9, so they can share a word.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, bytemuck::NoUninit)]
 #[repr(C, align(32))]
 pub(crate) struct Piece([f64; 4]);
 
@@ -37,9 +37,10 @@ pub(crate) struct Piece([f64; 4]);
 #[repr(transparent)]
 pub struct Octave([Piece; PIECES]);
 
+/// Only for its seal.
 impl Serialize for Octave {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.0[..].serialize(serializer)
+        serializer.serialize_bytes(bytemuck::cast_slice(&self.0))
     }
 }
 
