@@ -3,6 +3,7 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BinaryHeap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use covariance::{Design, Model};
@@ -12,6 +13,7 @@ use rayon::prelude::*;
 use tile::PANEL;
 use tokio_util::sync::CancellationToken;
 
+use super::crew::Chore;
 use super::terms::{Rows, Term};
 
 /// The sites in a block.
@@ -35,6 +37,8 @@ const SEARCHED: [usize; 2] = [16, 64];
 /// The information costs more than the gradient, and only sets the length of a step. It comes from one term in so many,
 /// but from at least so many.
 const INFORMING: (usize, usize) = (8, 1_024);
+/// The neighbours of so many blocks take a thread about half a millisecond.
+const SOUGHT_AT_ONCE: usize = 16;
 
 /// The coordinates of a block's sites along one axis. A short block repeats its last site.
 type Lanes = [f64; BLOCK];
@@ -108,19 +112,32 @@ impl Blocks {
 
     /// Those of about `most` blocks.
     pub fn terms(&self, most: usize, stop: &CancellationToken) -> Vec<Term> {
-        let given = if self.count() > GIVEN_OF_MANY.0 { GIVEN_OF_MANY.1 } else { GIVEN };
-        self.sample(most, stop, |block| {
-            self.conditioned[block].get_or_init(|| self.condition(block, given)).clone()
+        self.terms_with(most, stop, |block| self.conditioned(block).clone())
+    }
+
+    /// Seeks the neighbours that those terms will want, a few blocks at each call.
+    pub fn seeking(self: Arc<Self>, most: usize) -> Chore {
+        let (sample, next) = (self.sample(most), AtomicUsize::new(0));
+        Arc::new(move || {
+            let count = SOUGHT_AT_ONCE * rayon::current_num_threads();
+            let left = sample.get(next.fetch_add(count, Relaxed)..).unwrap_or_default();
+            tile::watch::glance();
+            left.par_iter().take(count).for_each(|&(block, _)| _ = self.conditioned(block));
+            !left.is_empty()
         })
+    }
+
+    fn conditioned(&self, block: usize) -> &Arc<[u32]> {
+        let given = if self.count() > GIVEN_OF_MANY.0 { GIVEN_OF_MANY.1 } else { GIVEN };
+        self.conditioned[block].get_or_init(|| self.condition(block, given))
     }
 
     /// Those of the same blocks, with far fewer neighbours.
     pub fn glancing_terms(&self, most: usize, stop: &CancellationToken) -> Vec<Term> {
-        self.sample(most, stop, |block| self.condition(block, GIVEN_AT_A_GLANCE))
+        self.terms_with(most, stop, |block| self.condition(block, GIVEN_AT_A_GLANCE))
     }
 
-    /// Each level gets a like share, as each tells of its own scale.
-    fn sample(
+    fn terms_with(
         &self,
         most: usize,
         stop: &CancellationToken,
@@ -129,6 +146,16 @@ impl Blocks {
         if self.are_exact() {
             return vec![Term { sites: (0..self.rows.len() as u32).collect(), given: 0, weights: [1.0; 2] }];
         }
+        let term = |&(block, weights): &(usize, [f64; 2])| {
+            tile::watch::glance();
+            let sites = sites(block);
+            Term { given: sites.len() - self.members(block).len(), sites, weights }
+        };
+        self.sample(most).par_iter().filter(|_| !stop.is_cancelled()).map(term).collect()
+    }
+
+    /// About `most` blocks, each with its [weights](Term::weights). Each level gets a like share, as each tells of its own scale.
+    fn sample(&self, most: usize) -> Vec<(usize, [f64; 2])> {
         let most_informing = (most.min(self.count()) / INFORMING.0).max(INFORMING.1);
         let (mut sample, mut start) = (Vec::new(), 0);
         for coarseness in (0..4).rev() {
@@ -149,12 +176,7 @@ impl Blocks {
         }
         // The first block has no neighbours, so it stands only for itself.
         sample[0].1 = [1.0; 2];
-        let term = |&(block, weights): &(usize, [f64; 2])| {
-            tile::watch::glance();
-            let sites = sites(block);
-            Term { given: sites.len() - self.members(block).len(), sites, weights }
-        };
-        sample.par_iter().filter(|_| !stop.is_cancelled()).map(term).collect()
+        sample
     }
 
     fn members(&self, block: usize) -> Range<usize> {

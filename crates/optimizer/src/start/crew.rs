@@ -2,7 +2,7 @@
 //!
 //! An [`Errand`] has all that its helper needs, so a helper reads no dataset and keeps nothing. Nobody waits for one either:
 //! a driver that has nothing else to do takes up the errands that are still out, and the first answer counts. So a helper
-//! that is lost, slow or busy costs at most the time that it would have saved.
+//! that is lost, slow or busy costs at most the time that it would have saved. A driver's [`Chore`] comes before any errand.
 
 use std::sync::{Arc, OnceLock};
 
@@ -32,6 +32,9 @@ pub trait Crew: Send + Sync {
 
 /// Sends an errand, and returns at once. Any answer is given to the [`Receipt`].
 pub type Helper = Box<dyn FnOnce(Errand, Receipt)>;
+
+/// Does a little of what only the driver can do, and will have to. Returns whether there was any left.
+pub type Chore = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// Some parts of the terms, with the rows that they read, to be added up for some models.
 #[derive(Serialize, Deserialize)]
@@ -87,7 +90,12 @@ impl Receipt {
 }
 
 /// The same as [`Addends::parts`], with the help of a crew where that pays.
-pub fn parts(addends: Addends, models: &[Model], crew: &dyn Crew, stop: &CancellationToken) -> Vec<Parts> {
+pub fn parts(
+    addends: Addends,
+    models: &[Model],
+    (crew, chore): (&dyn Crew, &Chore),
+    stop: &CancellationToken,
+) -> Vec<Parts> {
     let Addends { rows, terms, part, wanted } = addends;
     let factors = models.len() * if wanted.parameters.is_empty() { 1 } else { WITH_GRADIENT };
     let operations = factors * terms.iter().map(|term| term.sites.len().pow(3) / 3).sum::<usize>();
@@ -109,21 +117,26 @@ pub fn parts(addends: Addends, models: &[Model], crew: &dyn Crew, stop: &Cancell
                 .deliver(Subtotals(Addends { terms: runs[*run], ..addends }.parts(models, &receipt.settled)));
         }
     };
+    let is_out = || tasks.iter().any(|(_, receipt)| !receipt.settled.is_cancelled());
     let (mut unsent, mut latest) = (&tasks[..], None);
-    while let (Some((own, mut rest)), false) = (unsent.split_last(), stop.is_cancelled()) {
-        while let Some((((run, models), receipt), later)) = rest.split_first()
+    // The driver keeps one errand for itself, once it has no chore.
+    let mut has_chore = chore();
+    while (has_chore && is_out() || !unsent.is_empty()) && !stop.is_cancelled() {
+        while unsent.len() > usize::from(!has_chore)
             && let Some(send) = crew.helper()
         {
+            let ((run, models), receipt) = unsent.split_off_first().expect("there is one");
             latest.take_if(|(of, _)| of != run);
             let (_, (rows, terms)) = latest.get_or_insert_with(|| (*run, rows.excerpt(runs[*run]))).clone();
             send(
                 Errand { rows, terms, part, wanted: wanted.clone(), models: models.to_vec() },
                 receipt.clone(),
             );
-            rest = later;
         }
-        do_here(own);
-        unsent = rest;
+        match has_chore {
+            true => has_chore = chore(),
+            false => unsent.split_off_last().into_iter().for_each(do_here),
+        }
     }
     tasks.iter().for_each(do_here);
 

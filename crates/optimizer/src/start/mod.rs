@@ -21,7 +21,7 @@ use rayon::ThreadPoolBuilder;
 use tokio_util::sync::CancellationToken;
 
 use self::blocks::Blocks;
-use self::crew::Crew;
+use self::crew::{Chore, Crew};
 use self::survey::{Ground, Survey};
 use self::vecchia::Vecchia;
 use super::hypothesis::Hypothesis;
@@ -66,10 +66,11 @@ const TIED: f64 = 0.01;
 struct Approximation<'a> {
     marked: &'a MarkedSites,
     design: Design,
-    blocks: Blocks,
+    blocks: Arc<Blocks>,
     restricted: bool,
     has_few_stations: bool,
     crew: Arc<dyn Crew>,
+    chore: Chore,
     stop: &'a CancellationToken,
 }
 
@@ -95,9 +96,14 @@ impl Search {
         }
         let (space, mean) = (self.space(), self.options.mean.as_ref());
         let explore = || {
+            let blocks = Arc::new(Blocks::new(&marked, &space.guess, &design).ok()?);
+            let has_few_stations = has_few_stations(&marked);
+            // Only then will the last round want the neighbours of these very blocks.
+            let goes_on = space.guess.metric().is_euclidean() && !has_few_stations && !blocks.are_exact();
             let approximation = Approximation {
-                blocks: Blocks::new(&marked, &space.guess, &design).ok()?,
-                has_few_stations: has_few_stations(&marked),
+                chore: if goes_on { blocks.clone().seeking(LAST_ROUND.blocks) } else { Arc::new(|| false) },
+                blocks,
+                has_few_stations,
                 restricted: mean.is_some_and(|mean| mean.reml),
                 marked: &marked,
                 design,
@@ -183,7 +189,7 @@ impl Approximation<'_> {
     /// From at most so many blocks, with its gradient in this space.
     fn likelihood(&self, blocks: usize, space: &Space) -> Vecchia {
         Vecchia::new(&self.blocks, blocks, self.restricted, space.parameters(), self.stop)
-            .with(self.crew.clone())
+            .with(self.crew.clone(), self.chore.clone())
             .plus(space.surplus().cloned())
     }
 
@@ -206,7 +212,7 @@ impl Approximation<'_> {
     fn suit(&mut self, model: &Model) {
         let matters = !model.metric().is_euclidean() && !self.blocks.are_exact() && !self.stop.is_cancelled();
         if matters && let Ok(blocks) = Blocks::new(self.marked, model, &self.design) {
-            self.blocks = blocks;
+            self.blocks = blocks.into();
         }
     }
 

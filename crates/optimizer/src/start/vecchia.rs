@@ -14,7 +14,7 @@ use likelihood::{Gradient, ShiftSums};
 use tokio_util::sync::CancellationToken;
 
 use super::blocks::Blocks;
-use super::crew::{self, Crew};
+use super::crew::{self, Chore, Crew};
 use super::sums::Sums;
 use super::terms::{Rows, Term, scale_for};
 use super::totals::{Addends, NUMBERS_AT_ONCE, Wanted};
@@ -43,6 +43,7 @@ pub struct Vecchia {
     /// Once this is cancelled, every evaluation fails at once.
     stop: CancellationToken,
     crew: Arc<dyn Crew>,
+    chore: Chore,
     surplus: Option<Arc<Surplus>>,
 }
 
@@ -63,6 +64,7 @@ impl Vecchia {
             rows,
             wanted: Wanted { parameters, information: true },
             crew: Arc::new(()),
+            chore: Arc::new(|| false),
             surplus: None,
             restricted,
             stop: stop.clone(),
@@ -74,9 +76,9 @@ impl Vecchia {
         Self { wanted: Wanted { parameters, ..self.wanted }, ..self.clone() }
     }
 
-    /// The same, with the help of other nodes.
-    pub fn with(self, crew: Arc<dyn Crew>) -> Self {
-        Self { crew, ..self }
+    /// The same, with the help of other nodes, and a `chore` to do while they work.
+    pub fn with(self, crew: Arc<dyn Crew>, chore: Chore) -> Self {
+        Self { crew, chore, ..self }
     }
 
     /// The same, with this added to every value.
@@ -155,7 +157,7 @@ impl Vecchia {
         let is_whole = numbers > MOST_NUMBERS_OF_A_PART || self.rows.are_transformed();
         let part = if is_whole { whole.part } else { self.terms.len().div_ceil(PARTS.1).max(PARTS.0) };
         let evaluate = |models: &[Model]| {
-            let all = crew::parts(Addends { part, ..whole }, models, &*self.crew, &self.stop);
+            let all = crew::parts(Addends { part, ..whole }, models, (&*self.crew, &self.chore), &self.stop);
             let totals = all.into_iter().map(|parts| parts?.into_iter().reduce(Sums::joined));
             models.iter().zip(totals).map(|(&model, total)| self.value(model, total)).collect_vec()
         };
