@@ -9,7 +9,7 @@ use std::sync::Arc;
 use check::{DerivativeSums, Sums, Term};
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, announce, inputs, whole};
 use graph::{Class, Held, Patch, Stage, Summary};
-use ptg::{Form, Home, ROUTINE};
+use ptg::{Form, Home};
 use tile::{Cast, Dense, Original, PANEL, Precision, TARGET_PANELS, dot};
 use tiled::inverse::Differentiable;
 
@@ -60,12 +60,6 @@ impl TaskClass<2> for PatchTraces {
             (_, 0) => band::rank(self.0.derivatives.len(), LAST_TURN, patch, 0),
             _ => band::rank(matrix, LAST_TURN - 1, patch, 0),
         }
-    }
-
-    /// What may be lent is left for last, when it is clear who is behind.
-    fn priority(&self, at @ [_, patch]: [usize; 2], _: usize) -> u64 {
-        let is_last = self.0.shape.nodes > 1 && self.may_lend(at);
-        ROUTINE + if is_last { Stage::DerivativeForm.rank(Stage::KEYS - 1, patch, 0) } else { self.rank(at) }
     }
 
     fn progress(&self, [matrix, patch]: [usize; 2]) -> f64 {
