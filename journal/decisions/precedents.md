@@ -13,6 +13,7 @@ An earlier point whose covariances the nodes keep is a *precedent*. A point that
 
 - **The bound.** Let `δ` be the point's spectral density less the combination's. It moves `tr F` by at most `(1 + m) ∫ |δ(ω)| Q(ω) dω`, where `Q` bounds `φ*Σ⁻¹φ` for the wave `φ`, by the nugget and by the field's native space.
   The precedents' own errors count `sum |cⱼ|` times, which averaged 3 to 5. Lemmas 73 to 75 of that commit's `docs/method.md` have the proofs, for the plane and the sphere. **They were not refereed.**
+  Of 104 drawn served points of 20,333 sites, none was outside its bound of a tight ordinary answer, and the worst was at 0.52.
 - **The store.** Each patch has a *sheet* for each precedent: what the earlier ones do not predict of its quads, in whole steps that follow their weights in its traces. Checksums that are linear in the quads are the combination's witness.
 - **The bits.** A sheet is a function of the attempt alone, so a node that lacks one fetches it or makes it again. All but the finest level were copied to a partner.
 - **The policy.** From about point 20, a point was served if its bound fitted, and otherwise *set* a precedent. The leader then kept the gang's shares as still as it could.
@@ -62,6 +63,8 @@ Entries of one to six bytes, in place of one, two, four or eight, took a fifth o
 - **That the wait would follow the tasks.** A served point has 1.7 times fewer core-seconds, and waits only 1.23 times less. Its patches cannot be lent, its shares are stale, and the far field and the traffic remain.
 - **That setting a precedent costs a fifth more.** It waited half as long again. Its expansions are far tighter, nothing is lent, and it writes fresh memory.
 - **That shares can be kept still.** Nodes of a calm gang still lacked sheets, probably because work had moved. Such a patch costs its pairs once for each precedent.
+- **That a sharper bound is where the gain is.** On drawn paths, one ten times sharper would spare 3 precedents of 21, and the threefold that we proved spares 0.7. The count is the same whether a series begins at point 12 or 48, as the simplex wanders along the ridge.
+- **That predictors can be frozen early.** One modelled path of `cities` turned between two anchors and began four series. Its points 19 to 33 took 210 core-seconds against 185.
 - **That remainders soon vanish.** On `medium` the first has about 32 bits for an entry, and each further one only two or three fewer. The steps' real error was 1e-5 of their bound, but the weights depend on it, so we saw no way to treat it as random.
 - **That a node's store could be shared by its patches.** A quad's step would then depend on the gang. With a store for each patch, `medium` has 63 quads a site, and the first trial had reckoned with 45.
 - **That the nugget is a multiple of the identity.** It is not where cells have padding. The first trial's sizes had none.

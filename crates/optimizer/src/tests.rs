@@ -236,16 +236,19 @@ fn a_crew_leaves_no_trace_in_the_approximation_whatever_it_loses() {
         let (guess, crew) = (search.space().guess, FickleCrew::default());
         let (blocks, asked) = (Blocks::new(&marked, &guess, &design).unwrap(), crew.0.clone());
         let alone = Vecchia::new(&blocks, 1000, false, search.space().parameters(), &Default::default());
-        // It runs out among the errands, sooner in some cases than in others.
-        let left = AtomicUsize::new(options.len() % 5);
-        let chore =
-            move || left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1)).is_ok();
-        let helped = alone.clone().with(Arc::new(crew), Arc::new(chore));
+        // On one thread this chore runs out while errands are still to be sent.
+        let sought = Arc::new(Blocks::new(&marked, &guess, &design).unwrap());
+        let chore = sought.clone().seeking(1000);
+        let helped = alone.clone().with(Arc::new(crew), chore.clone());
         let models = [1.0, 0.5, 0.2, 3.0].map(|times| guess.with("range", times * guess.range()));
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
         let [alone, helped] = [alone, helped].map(|it| pool.install(|| it.evaluate_all(&models)));
         assert!(alone.iter().all(Result::is_ok) && asked.load(Ordering::Relaxed) > 4, "{options}");
         assert_eq!(format!("{alone:?}"), format!("{helped:?}"), "{options}");
+        let sites = |blocks: &Blocks| {
+            Vec::from_iter(blocks.terms(1000, &Default::default()).into_iter().map(|it| it.sites))
+        };
+        assert!(!chore() && sites(&sought) == sites(&blocks), "{options}");
     }
 }
 
