@@ -53,6 +53,22 @@ The independent testing of the mended version found two more ways, and a reading
 
 [The voters' notes have replaced the leader's word](../decisions/guarantors-for-copied-folders.md), which mends the last three. For the first, a write in place now replaces an empty file that the note names.
 
+The independent testing of storage found four faults in that version. A voter said only since when it knew the history, so a new one looked like one that had gone back, and one that had seen a rollback was outvoted.
+
+| Case | Cause |
+|---|---|
+| `lost-data/voters_that_missed_an_upload_vouch_once_another_has_left`, `lost-data/voters_that_missed_an_upload_vouch_if_another_starts_late` | Half of *today's* voters were enough. Two that had missed the upload were half of three |
+| `lost-data/a_leader_that_is_put_back_in_place_clears_the_other_voters_doubt` | The leader's word cleared the doubt of a copied ledger before the voter had read it |
+| `security/a_node_that_is_moved_after_the_cluster_has_grown_keeps_deleted_tables`, `security/a_node_that_is_moved_while_the_cluster_grows_keeps_deleted_tables` | A new voter learnt only what half the voters knew, and three of five were new |
+| `security/an_upgrade_onto_new_disks_keeps_deleted_tables` | [Still open](#an-upgrade-onto-new-disks) |
+
+Now [one voter that has seen a break overrules all others](../decisions/guarantors-for-copied-folders.md), and a new voter learns from any that knows.
+
+## An upgrade onto new disks
+
+A voter of format 24 or before keeps no evidence, so the leader's word stands for it. If a voter is upgraded and copied in one stop, and comes back as the leader, nobody vouches for it. It sets its files aside, and so do those that are copied after it.
+Nothing is lost, but deleted tables stay for 14 days. To believe the earlier voters unasked would erase last copies when a partly upgraded cluster is put back.
+
 ## What cannot be mended
 
 `lost-data/a_disk_that_is_rolled_back_erases_a_table_that_was_acknowledged_since` rolls back the block devices under all voters and holders. Compare two pasts:
@@ -67,6 +83,8 @@ One promise must give way. Setting files aside after every stop of the whole clu
 
 The same holds whenever what is put back equals a sound state, inodes included:
 
-- The originals are kept, the cluster runs on copies, and then goes back to the originals.
-- Half the voters hold no copy of the table, and get a snapshot from their last ten minutes written over them in place, while the holders' folders are cleared first. That equals a move of the holders. One procedure on all nodes does show.
-- A folder of format 23 has a note that names no inode. If its ledger is copied over in place and its later note is removed, it equals a folder that is being upgraded.
+- The originals are kept, the cluster runs on copies, and then goes back to the originals (`going_back_to_the_original_folders_erases_a_table_that_was_acknowledged_since`).
+- Half the voters hold no copy of the table, and get a snapshot from their last ten minutes written over them in place, while the holders' folders are cleared first. That equals a move of the holders (`voters_that_are_put_back_in_place_vouch_for_holders_that_were_cleared`). One procedure on all nodes does show.
+- A folder of format 23 has a note that names no inode. If its ledger is copied over in place and its later note is removed, it equals a folder that is being upgraded (`folders_of_format_23_that_are_put_back_in_place_erase_an_acknowledged_table`).
+
+One more is known only from reading the code. While a silent voter would decide, a voter that has gone back waits up to 15 s before it declares the break. If all such voters die in that time, those that missed the upload may teach their successors.

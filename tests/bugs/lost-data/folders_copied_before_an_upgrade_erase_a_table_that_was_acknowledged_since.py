@@ -9,18 +9,13 @@ made after the upgrade."""
 
 import shutil
 
+from _copied_folders import make_as_format_23
 from _forgotten_table import copies_in, copies_left, make_known, make_lasting
 from _storage_nodes import Nodes
 from cluster import wait_until
 from verdict import verdict
 
 EVERYONE = range(3)
-
-
-def make_as_format_23(folder):
-    note = folder / "datasets/history.txt"
-    (folder / "datasets.recoveries").write_text("\n".join(note.read_text().splitlines()[:3]))
-    note.unlink()
 
 
 def copies_after_a_rollback(has_earlier_notes):

@@ -22,11 +22,13 @@ pub(super) struct Note {
     pub mark: Option<u64>,
     /// The mark since which the history is [known not to have gone back](super::continuity).
     pub unbroken_since: u64,
+    /// The mark of the latest break that a voter has declared, or 0.
+    pub broken_at: u64,
 }
 
 impl Note {
     pub fn of(history: Lineage) -> Self {
-        Self { name: history.name(), deletions: None, mark: None, unbroken_since: 0 }
+        Self { name: history.name(), deletions: None, mark: None, unbroken_since: 0, broken_at: 0 }
     }
 }
 
@@ -96,8 +98,9 @@ impl NoteFile {
                 (true, false) => Provenance::PutBack,
             };
         let number = |nth: usize| lines.get(nth)?.parse().ok();
-        let (name, unbroken_since) = (lines.first()?.clone(), number(6).unwrap_or(0));
-        Some((Note { name, deletions: number(1), mark: number(2), unbroken_since }, provenance))
+        let (name, [unbroken_since, broken_at]) =
+            (lines.first()?.clone(), [6, 7].map(|nth| number(nth).unwrap_or(0)));
+        Some((Note { name, deletions: number(1), mark: number(2), unbroken_since, broken_at }, provenance))
     }
 
     /// Returns once the note would survive a loss of power. Only one call may be under way.
@@ -109,8 +112,10 @@ impl NoteFile {
             let (own, folder) = (Origin::of(path)?, Origin::of(&self.folder)?);
             let [deletions, mark] =
                 [note.deletions, note.mark].map(|it| it.map(|it| it.to_string()).unwrap_or_default());
-            let (name, tag, since) = (&note.name, origin_of(&self.tag()), note.unbroken_since);
-            let text = format!("{name}\n{deletions}\n{mark}\n{own}\n{folder}\n{tag}\n{since}\n");
+            let (Note { name, unbroken_since, broken_at, .. }, tag) = (note, origin_of(&self.tag()));
+            let text = format!(
+                "{name}\n{deletions}\n{mark}\n{own}\n{folder}\n{tag}\n{unbroken_since}\n{broken_at}\n"
+            );
             file.write_all(text.as_bytes())?;
             file.set_len(text.len() as u64)?;
             file.sync_all()
@@ -164,7 +169,7 @@ mod tests {
     use super::*;
 
     fn note(name: &str, mark: u64) -> Note {
-        Note { name: name.into(), deletions: None, mark: Some(mark), unbroken_since: 0 }
+        Note { name: name.into(), deletions: None, mark: Some(mark), unbroken_since: 0, broken_at: 0 }
     }
 
     #[test]

@@ -79,11 +79,12 @@ impl Datasets {
         account: Arc<Account>,
         threads: usize,
     ) -> Self {
-        let guarantee = Guarantee::serve(&endpoint);
         let repairs = Repairs::new(&folder, ledger.has_a_new_folder());
         let own = ledger.clone();
         let disk = Disk::open(folder).leaving_room().noting(move || own.lineage());
-        let (first_findings, askers) = (Findings::at_start(&disk).into(), Askers::serve(&endpoint));
+        let findings = Findings::at_start(&disk);
+        let guarantee = Guarantee::serve(&endpoint, &ledger, &findings);
+        let (first_findings, askers) = (findings.into(), Askers::serve(&endpoint));
         let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Datasets;
 use super::aside::Aside;
 use super::findings::Findings;
+use super::guarantor::Statement;
 use super::history::Note;
 use crate::blocking;
 use crate::variances::KeptVariances;
@@ -182,9 +183,15 @@ impl Datasets {
         }
         let last = findings.note.as_ref().filter(|_| !went_back);
         let mark = fates.standing.map(|it| it.mark).or(last.and_then(|it| it.mark));
-        let unbroken_since = self.guarantee.unbroken_since().or(mark).unwrap_or_default();
-        let mut note =
-            Note { name: history.name(), deletions: last.and_then(|it| it.deletions), mark, unbroken_since };
+        let Statement { unbroken_since, broken_at, .. } = self.guarantee.statement();
+        let unbroken_since = unbroken_since.or(mark).unwrap_or_default();
+        let mut note = Note {
+            name: history.name(),
+            deletions: last.and_then(|it| it.deletions),
+            mark,
+            unbroken_since,
+            broken_at,
+        };
         let deletions = if matches!(scope, Scope::All) { fates.condemnations } else { condemnations };
 
         let (disk, aside) = (self.files.disk().clone(), aside.clone());
