@@ -68,6 +68,12 @@ Now [one voter that has seen a break overrules all others](../decisions/guaranto
 
 A voter of format 24 or before keeps no evidence, so the leader's word stands for it. If a voter is upgraded and copied in one stop, and comes back as the leader, nobody vouches for it. It sets its files aside, and so do those that are copied after it.
 Nothing is lost, but deleted tables stay for 14 days. To believe the earlier voters unasked would erase last copies when a partly upgraded cluster is put back.
+It showed in 9 of 30 upgrades from 5f7bdd7f, and in 10 of 30 such upgrades to 252daf64.
+
+## A power cut just after a late copy
+
+The simulator's `tables_on_bad_disks` found this, in one of 480 seeds of all scenes. By its log, a node erased a deleted table, noted that, got a copy of it again, and lost power before its next sweep.
+That looks like a ledger which lacks a later upload (`Findings::judge`), so the file was set aside, and stays for 14 days. It is open.
 
 ## What cannot be mended
 
@@ -84,7 +90,7 @@ One promise must give way. Setting files aside after every stop of the whole clu
 The same holds whenever what is put back equals a sound state, inodes included:
 
 - The originals are kept, the cluster runs on copies, and then goes back to the originals (`going_back_to_the_original_folders_erases_a_table_that_was_acknowledged_since`).
-- Half the voters hold no copy of the table, and get a snapshot from their last ten minutes written over them in place, while the holders' folders are cleared first. That equals a move of the holders (`voters_that_are_put_back_in_place_vouch_for_holders_that_were_cleared`). One procedure on all nodes does show.
+- Half the voters hold no copy of the table, and get a snapshot from their last ten minutes written over them in place, while the holders' folders are cleared first. That equals a move of the holders (`voters_that_are_put_back_in_place_vouch_for_holders_that_were_cleared`). 252daf64 kept the table if a cleared holder happened to lead, in 2 of 6 runs. One procedure on all nodes does show.
 - A folder of format 23 has a note that names no inode. If its ledger is copied over in place and its later note is removed, it equals a folder that is being upgraded (`folders_of_format_23_that_are_put_back_in_place_erase_an_acknowledged_table`).
 
 One more is known only from reading the code. While a silent voter would decide, a voter that has gone back waits up to 15 s before it declares the break. If all such voters die in that time, those that missed the upload may teach their successors.
