@@ -123,11 +123,25 @@ pub(super) fn mix<T: Copy + Default>(
     }
 }
 
+/// Some of the quads between two blocks.
+#[derive(Clone, Copy)]
+pub struct Chosen {
+    /// So many of the first quads of each cell of the rows.
+    pub rows: usize,
+    /// A bit for each quad of each cell.
+    pub columns: Mask,
+}
+
+impl Chosen {
+    /// Every quad.
+    pub const ALL: Self = Self { rows: QUADS_IN_PANEL, columns: Mask::MAX };
+}
+
 /// Writes the rotated quads between two blocks: all [`BLOCK_QUADS`], or the sixteen smooth ones with the same bits.
 /// They go by the cell of the columns, then that of the rows, and within that pair as [`rotate`](crate::rotate) has them.
-/// Only the `chosen` columns are written, which have a bit for each quad of each cell.
+/// Only those that are `chosen` are written.
 pub fn rotate_blocks<const N: usize>(
-    (quads, chosen): (&mut [Quad; N], Mask),
+    (quads, chosen): (&mut [Quad; N], Chosen),
     squares: &BlockSquares,
     bases: [BlockBasis; 2],
 ) {
@@ -142,7 +156,7 @@ const fn quads_of_cell(n: usize) -> usize {
 
 struct Rotate<'a, const N: usize> {
     quads: &'a mut [Quad; N],
-    chosen: Mask,
+    chosen: Chosen,
     squares: &'a BlockSquares,
     bases: [BlockBasis<'a>; 2],
 }
@@ -155,6 +169,7 @@ impl<const N: usize> Job for Rotate<'_, N> {
     fn run<I: Isa>(self, isa: I) {
         let (Self { quads, chosen, squares, bases: [rows, columns] }, wanted) =
             (self, const { quads_of_cell(N) });
+        let down = chosen.rows.clamp(1, wanted);
         let Aligned(panels) = &mut Aligned([[[[0.0; QUAD]; QUAD]; CELLS]; QUADS_IN_PANEL]);
         // Clearing these would take 16 kB of stores.
         let mut unmixed =
@@ -169,13 +184,11 @@ impl<const N: usize> Job for Rotate<'_, N> {
             }
         }
         for (k, c) in (0..wanted * CELLS).map(|quad| (quad / CELLS, quad % CELLS)) {
-            if chosen >> (c * QUADS_IN_PANEL + k) & 1 == 0 {
+            if chosen.columns >> (c * QUADS_IN_PANEL + k) & 1 == 0 {
                 continue;
             }
             for r in 0..CELLS {
-                quads[((c * CELLS + r) * wanted + k) * wanted..][..wanted]
-                    .iter()
-                    .for_each(|quad| fetch(quad));
+                quads[((c * CELLS + r) * wanted + k) * wanted..][..down].iter().for_each(|quad| fetch(quad));
                 let Aligned(half) = &match columns.mixing.and_then(|mixing| mixing.get(k)) {
                     Some(mixing) => {
                         // SAFETY: with a mixing all were written, and they lie end to end.
@@ -186,14 +199,14 @@ impl<const N: usize> Job for Rotate<'_, N> {
                     None => combine(isa, &squares[r][c], |r, v| columns.rotations[c][r][k * QUAD + v]),
                 };
                 let Aligned(whole) =
-                    &combine_rows(isa, &rows.rotations[r], wanted.max(MIXED_QUADS) * QUAD, |r, v| half[v][r]);
+                    &combine_rows(isa, &rows.rotations[r], down.max(MIXED_QUADS) * QUAD, |r, v| half[v][r]);
                 for (q, panel) in panels.iter_mut().enumerate() {
                     for v in 0..QUAD {
                         panel[r][v] = whole[v].as_chunks().0[q];
                     }
                 }
             }
-            for q in 0..wanted {
+            for q in 0..down {
                 let mut four = panels[q];
                 if let Some(mixing) = rows.mixing.and_then(|mixing| mixing.get(q)) {
                     let given = panels.as_flattened();
@@ -223,7 +236,7 @@ pub struct Review<const N: usize> {
 
 /// Reviews the result of [`rotate_blocks`], by rotating the sum of the columns, as Huang and Abraham do.
 pub fn review_blocks<const N: usize>(
-    (quads, chosen): (&[Quad; N], Mask),
+    (quads, chosen): (&[Quad; N], Chosen),
     squares: &BlockSquares,
     bases: [BlockBasis; 2],
 ) -> Review<N> {
@@ -232,7 +245,7 @@ pub fn review_blocks<const N: usize>(
 
 struct Reviewing<'a, const N: usize> {
     quads: &'a [Quad; N],
-    chosen: Mask,
+    chosen: Chosen,
     squares: &'a BlockSquares,
     bases: [BlockBasis<'a>; 2],
 }
@@ -244,22 +257,25 @@ impl<const N: usize> Job for Reviewing<'_, N> {
     fn run<I: Isa>(self, isa: I) -> Review<N> {
         let (Self { quads, chosen, squares, bases: [rows, columns] }, wanted) =
             (self, const { quads_of_cell(N) });
-        let (weights, mut sums) = (columns.weights_of_sum(wanted, chosen), [[0.0; PANEL]; CELLS]);
+        let (weights, mut sums) = (columns.weights_of_sum(wanted, chosen.columns), [[0.0; PANEL]; CELLS]);
         for (sums, squares) in sums.iter_mut().zip(squares) {
             *sums = weighted_sum(squares.as_flattened(), weights.as_flattened());
         }
         rows.analyse_vector(&mut sums);
         let mut review =
             Review { gap: 0.0, square: Fingerprint::default(), quads: [Fingerprint::default(); N] };
-        for (nth, quad) in quads.iter().enumerate() {
-            if chosen >> (nth / (N / CELLS) * QUADS_IN_PANEL + nth / wanted % wanted) & 1 == 0 {
+        let down = chosen.rows.clamp(1, wanted);
+        for (nth, quads) in quads.chunks(wanted).enumerate() {
+            if chosen.columns >> (nth / (wanted * CELLS) * QUADS_IN_PANEL + nth % wanted) & 1 == 0 {
                 continue;
             }
-            let sums = &mut sums[nth / (wanted * wanted) % CELLS].as_chunks_mut().0[nth % wanted];
-            *sums = isa.add_multiple(*sums, row_sums(isa, quad), -1.0);
-            review.quads[nth] = fingerprint::sum(quad.as_flattened());
+            for (q, quad) in quads[..down].iter().enumerate() {
+                let sums = &mut sums[nth / wanted % CELLS].as_chunks_mut().0[q];
+                *sums = isa.add_multiple(*sums, row_sums(isa, quad), -1.0);
+                review.quads[nth * wanted + q] = fingerprint::sum(quad.as_flattened());
+            }
         }
-        review.gap = sums.iter().flat_map(|cell| &cell[..wanted * QUAD]).map(|sum| sum.abs()).sum();
+        review.gap = sums.iter().flat_map(|cell| &cell[..down * QUAD]).map(|sum| sum.abs()).sum();
         review.square = fingerprint::sum(squares.as_flattened().as_flattened().as_flattened());
         review
     }

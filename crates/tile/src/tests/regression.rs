@@ -103,8 +103,8 @@ fn rotated_blocks_match_their_vectors_and_a_review_finds_a_wrong_entry() {
                 mixing: mixed[side].then_some(mixings[side]),
             });
             let (mut all, mut smooth) = ([Quad::default(); BLOCK_QUADS], [Quad::default(); PANEL]);
-            crate::rotate_blocks((&mut all, !0), given, bases);
-            crate::rotate_blocks((&mut smooth, !0), given, bases);
+            crate::rotate_blocks((&mut all, crate::Chosen::ALL), given, bases);
+            crate::rotate_blocks((&mut smooth, crate::Chosen::ALL), given, bases);
             assert!(all.iter().step_by(PANEL).eq(&smooth));
             for fast in [&all[..], &smooth] {
                 let mut exact = fast.to_vec();
@@ -127,17 +127,26 @@ fn rotated_blocks_match_their_vectors_and_a_review_finds_a_wrong_entry() {
                     assert_near(quad[v % QUAD][i % QUAD] / 1e3, image[r][i][v] / 1e3);
                 }
             }
-            assert!(crate::review_blocks((&smooth, !0), given, bases).gap < 1e-8);
-            let (mut some, chosen) = (all.map(|_| [[f64::NAN; QUAD]; QUAD]), 0x18a3);
-            crate::rotate_blocks((&mut some, chosen), given, bases);
-            let is_chosen = |nth: usize| chosen >> (nth / 64 * 4 + nth / 4 % 4) & 1 == 1;
-            assert!((0..all.len()).all(|nth| (some[nth] == all[nth]) == is_chosen(nth)));
-            assert!(crate::review_blocks((&some, chosen), given, bases).gap < 1e-8);
-            assert!(crate::review_blocks((&all, !0), given, bases).gap < 1e-8);
+            assert!(crate::review_blocks((&smooth, crate::Chosen::ALL), given, bases).gap < 1e-8);
+            for rows in 1..=QUAD {
+                let mut some = all.map(|_| [[f64::NAN; QUAD]; QUAD]);
+                let chosen = crate::Chosen { rows, columns: 0x18a3 };
+                crate::rotate_blocks((&mut some, chosen), given, bases);
+                let is_chosen =
+                    |nth: usize| chosen.columns >> (nth / 64 * 4 + nth / 4 % 4) & 1 == 1 && nth % 4 < rows;
+                assert!((0..all.len()).all(|nth| (some[nth] == all[nth]) == is_chosen(nth)));
+                assert!(crate::review_blocks((&some, chosen), given, bases).gap < 1e-8);
+                for quad in (0..BLOCK_QUADS).filter(|&nth| is_chosen(nth)) {
+                    let mut wrong = some;
+                    wrong[quad].as_flattened_mut()[quad % 13] += 1e-6;
+                    assert!(crate::review_blocks((&wrong, chosen), given, bases).gap > 9e-7);
+                }
+            }
+            assert!(crate::review_blocks((&all, crate::Chosen::ALL), given, bases).gap < 1e-8);
             for quad in 0..BLOCK_QUADS {
                 let mut wrong = all;
                 wrong[quad].as_flattened_mut()[quad % 13] += 1e-6;
-                assert!(crate::review_blocks((&wrong, !0), given, bases).gap > 9e-7);
+                assert!(crate::review_blocks((&wrong, crate::Chosen::ALL), given, bases).gap > 9e-7);
             }
         }
     });
