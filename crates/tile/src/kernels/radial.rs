@@ -14,11 +14,13 @@ use crate::{Aligned, PANEL};
 
 /// One more than the highest degree.
 const ORDER: usize = 20;
+/// One more than the highest degree in one cell. A product that has nearly all its degree from one cell is small.
+const SIDE: usize = 17;
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
 /// The most terms of the second cell that are summed together: those below degree 8.
 const GROUP: usize = 20;
-const TERMS: usize = Radial::terms(ORDER);
+const TERMS: usize = Radial::terms(SIDE);
 
 /// One moment of each of four variables: its real part, and then its imaginary part.
 type Four = [f64; 2 * QUAD];
@@ -62,7 +64,7 @@ static COUNTING: Aligned<[[f64; 2]; ORDER]> = {
 pub struct Facing {
     /// The degrees of two terms add up to less than this.
     pub order: usize,
-    /// For the rows and for the columns, a term's own degree is less than this, which is at most the order.
+    /// For the rows and for the columns, a term's own degree is less than this, which is at most the order and [`Radial::MOST_SIDE`].
     pub sides: [usize; 2],
     /// Each derivative by the squared distance, at the centres, times that power of the squared distance.
     pub derivatives: [f64; ORDER],
@@ -105,6 +107,9 @@ impl Radial {
     /// The highest [order](Facing::order).
     pub const MOST_ORDER: usize = ORDER;
 
+    /// The highest of the [sides](Facing::sides). A cell has the moments of the degrees below it.
+    pub const MOST_SIDE: usize = SIDE;
+
     /// How many terms have a degree below this.
     pub const fn terms(order: usize) -> usize {
         (order + 1) * (order + 1) / 4
@@ -131,7 +136,10 @@ impl Radial {
         moments: [&[[Four; TERMS]]; 2],
         to: (&mut [Quad; PANEL], Mask),
     ) {
-        assert!(facing.order <= ORDER && facing.sides.iter().all(|side| (1..=facing.order).contains(side)));
+        assert!(
+            facing.order <= ORDER
+                && facing.sides.iter().all(|side| (1..=facing.order.min(SIDE)).contains(side))
+        );
         Family::current().run(Expanding { room: self, facing, moments, quads: to.0, mask: to.1 });
     }
 
@@ -173,7 +181,7 @@ impl Radial {
     pub fn sizes(derivatives: &[f64; ORDER], curvature: f64) -> [[f64; ORDER]; ORDER] {
         let (mut sums, mut weights, mut row) =
             ([[0.0; ORDER]; ORDER], [[1.0; ORDER / 2]; ORDER], *derivatives);
-        for &[m, k] in &EXPONENTS[1..] {
+        for (m, k) in (0..ORDER).flat_map(|m| (0..(ORDER - m).div_ceil(2)).map(move |k| (m, k))).skip(1) {
             let (lower, by) = if k > 0 { (weights[m][k - 1], k * (m + k)) } else { (weights[m - 1][0], m) };
             weights[m][k] = lower / by as f64;
         }
@@ -324,7 +332,7 @@ impl Expanding<'_> {
         // for two quads of each term.
         unsafe {
             'all: {
-                unroll!(degree in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                unroll!(degree in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16] {
                     if degree >= sides[0] {
                         break 'all;
                     }
@@ -355,7 +363,7 @@ impl Expanding<'_> {
                     translation.group::<G, $nth>();
                 )*}};
             }
-            groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18);
+            groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13);
         }
     }
 
