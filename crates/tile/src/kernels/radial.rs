@@ -12,10 +12,12 @@ use super::simd::{Complexes, Isa, Solving, Vector};
 use super::unroll;
 use crate::{Aligned, PANEL};
 
-/// One more than the highest degree.
-const ORDER: usize = 20;
+/// One more than the highest degree of a product of two terms.
+const ORDER: usize = 22;
 /// One more than the highest degree in one cell. A product that has nearly all its degree from one cell is small.
-const SIDE: usize = 17;
+const SIDE: usize = 20;
+/// The order, in whole vectors of pairs.
+const PADDED: usize = ORDER.next_multiple_of(QUAD);
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
 /// The most terms of the second cell that are summed together: those below degree 8.
@@ -50,10 +52,10 @@ static OFFSETS: [u32; TERMS] = {
     offsets
 };
 
-/// The numbers from zero, each twice over.
-static COUNTING: Aligned<[[f64; 2]; ORDER]> = {
-    let (mut pairs, mut nth) = ([[0.0; 2]; ORDER], 0);
-    while nth < ORDER {
+/// The numbers from zero, each twice over, in whole vectors.
+static COUNTING: Aligned<[[f64; 2]; PADDED]> = {
+    let (mut pairs, mut nth) = ([[0.0; 2]; PADDED], 0);
+    while nth < PADDED {
         pairs[nth] = [nth as f64; 2];
         nth += 1;
     }
@@ -219,9 +221,9 @@ fn laplacian(n: usize, curvature: f64) -> [f64; 2] {
 #[repr(C, align(64))]
 struct Turn {
     /// By `m`.
-    powers: [[f64; 2]; ORDER],
+    powers: [[f64; 2]; SIDE],
     /// By `k`, the powers of its squared size.
-    squares: [f64; ORDER / 2],
+    squares: [f64; SIDE / 2],
 }
 
 impl Turn {
@@ -332,7 +334,7 @@ impl Expanding<'_> {
         // for two quads of each term.
         unsafe {
             'all: {
-                unroll!(degree in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16] {
+                unroll!(degree in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                     if degree >= sides[0] {
                         break 'all;
                     }
@@ -363,7 +365,7 @@ impl Expanding<'_> {
                     translation.group::<G, $nth>();
                 )*}};
             }
-            groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13);
+            groups!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18);
         }
     }
 
@@ -439,11 +441,11 @@ impl Expanding<'_> {
     fn write_laplacians<I: Isa>(&mut self, _: I) {
         let (Aligned(table), &Facing { order, curvature, ref derivatives, .. }) =
             (&mut self.room.laplacians[0], self.facing);
-        let Aligned([own, next]) = &mut Aligned([[0.0; ORDER + 4]; 2]);
+        let Aligned([own, next]) = &mut Aligned([[0.0; PADDED]; 2]);
         for n in 0..own.len() {
             [own[n], next[n]] = laplacian(n, curvature);
         }
-        unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+        unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21] {
             table[n][0] = [derivatives[n]; 2];
         });
         // Or the compiler would keep the factors in registers, and spill them.
@@ -453,7 +455,7 @@ impl Expanding<'_> {
             unsafe {
                 let lane = |number| I::Lane::splat(number);
                 let [mut first, mut second] = [lane(table[0][power - 1][0]), lane(table[1][power - 1][0])];
-                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17] {
+                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                     if n >= order - 2 * power {
                         continue 'powers;
                     }
@@ -472,8 +474,8 @@ impl Expanding<'_> {
         let (Radial { laplacians, coefficients, .. }, &Facing { order, curvature, .. }) =
             (&mut *self.room, self.facing);
         // By the difference of the two `m`.
-        let Aligned(factors) = &mut Aligned([[0.0; 2]; ORDER]);
-        for lane in (0..2 * ORDER).step_by(I::Double::LANES) {
+        let Aligned(factors) = &mut Aligned([[0.0; 2]; PADDED]);
+        for lane in (0..2 * PADDED).step_by(I::Double::LANES) {
             // SAFETY: the argument proves the features, and vectors divide the pairs.
             unsafe {
                 let apart = I::Double::load(COUNTING.0.as_ptr().cast::<f64>().add(lane));
@@ -494,7 +496,7 @@ impl Expanding<'_> {
                     let (corner, mut own) =
                         (table.add(2 * POWERS * (ORDER + 1) * b + first), I::Double::load(given));
                     'row: {
-                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21] {
                             if apart >= left - 2 * b {
                                 break 'row;
                             }

@@ -117,7 +117,7 @@ impl About {
         while length < LONGEST_SERIES && term > f64::EPSILON / 8.0 {
             let x = if surface == Surface::Sphere { radius * radius / (1.0 + radius * radius) } else { 0.0 };
             length += 1;
-            term *= x * (Radial::MOST_ORDER / 2 + length - 2) as f64 / length as f64;
+            term *= x * (Radial::MOST_SIDE / 2 + length - 2) as f64 / length as f64;
         }
         Self { surface, cuboid, first, coordinates, radius, length }
     }
@@ -136,7 +136,7 @@ impl About {
             #[inline(always)]
             || {
                 let ([re, im], mut squares, mut x) =
-                    (powers[1], [[1.0; PANEL]; Radial::MOST_SIDE.div_ceil(2)], [0.0; PANEL]);
+                    (powers[1], [[1.0; PANEL]; Radial::MOST_SIDE / 2], [0.0; PANEL]);
                 for m in 2..Radial::MOST_SIDE {
                     let [a, b] = powers[m - 1];
                     powers[m] =
