@@ -12,17 +12,13 @@ use super::simd::{Complexes, Isa, Solving, Vector};
 use super::unroll;
 use crate::{Aligned, PANEL};
 
-/// One more than the highest degree of a product of two terms.
-const ORDER: usize = 22;
-/// One more than the highest degree in one cell. A product that has nearly all its degree from one cell is small.
-const SIDE: usize = 20;
-/// The order, in whole vectors of pairs.
-const PADDED: usize = ORDER.next_multiple_of(QUAD);
+/// One more than the highest degree.
+const ORDER: usize = 20;
 /// The powers of the Laplacian that there is room for, in whole vectors.
 const POWERS: usize = 12;
 /// The most terms of the second cell that are summed together: those below degree 8.
 const GROUP: usize = 20;
-const TERMS: usize = Radial::terms(SIDE);
+const TERMS: usize = Radial::terms(ORDER);
 
 /// One moment of each of four variables: its real part, and then its imaginary part.
 type Four = [f64; 2 * QUAD];
@@ -52,10 +48,10 @@ static OFFSETS: [u32; TERMS] = {
     offsets
 };
 
-/// The numbers from zero, each twice over, in whole vectors.
-static COUNTING: Aligned<[[f64; 2]; PADDED]> = {
-    let (mut pairs, mut nth) = ([[0.0; 2]; PADDED], 0);
-    while nth < PADDED {
+/// The numbers from zero, each twice over.
+static COUNTING: Aligned<[[f64; 2]; ORDER]> = {
+    let (mut pairs, mut nth) = ([[0.0; 2]; ORDER], 0);
+    while nth < ORDER {
         pairs[nth] = [nth as f64; 2];
         nth += 1;
     }
@@ -66,7 +62,7 @@ static COUNTING: Aligned<[[f64; 2]; PADDED]> = {
 pub struct Facing {
     /// The degrees of two terms add up to less than this.
     pub order: usize,
-    /// For the rows and for the columns, a term's own degree is less than this, which is at most the order and [`Radial::MOST_SIDE`].
+    /// For the rows and for the columns, a term's own degree is less than this, which is at most the order.
     pub sides: [usize; 2],
     /// Each derivative by the squared distance, at the centres, times that power of the squared distance.
     pub derivatives: [f64; ORDER],
@@ -109,9 +105,6 @@ impl Radial {
     /// The highest [order](Facing::order).
     pub const MOST_ORDER: usize = ORDER;
 
-    /// The highest of the [sides](Facing::sides). A cell has the moments of the degrees below it.
-    pub const MOST_SIDE: usize = SIDE;
-
     /// How many terms have a degree below this.
     pub const fn terms(order: usize) -> usize {
         (order + 1) * (order + 1) / 4
@@ -138,10 +131,7 @@ impl Radial {
         moments: [&[[Four; TERMS]]; 2],
         to: (&mut [Quad; PANEL], Mask),
     ) {
-        assert!(
-            facing.order <= ORDER
-                && facing.sides.iter().all(|side| (1..=facing.order.min(SIDE)).contains(side))
-        );
+        assert!(facing.order <= ORDER && facing.sides.iter().all(|side| (1..=facing.order).contains(side)));
         Family::current().run(Expanding { room: self, facing, moments, quads: to.0, mask: to.1 });
     }
 
@@ -183,7 +173,7 @@ impl Radial {
     pub fn sizes(derivatives: &[f64; ORDER], curvature: f64) -> [[f64; ORDER]; ORDER] {
         let (mut sums, mut weights, mut row) =
             ([[0.0; ORDER]; ORDER], [[1.0; ORDER / 2]; ORDER], *derivatives);
-        for (m, k) in (0..ORDER).flat_map(|m| (0..(ORDER - m).div_ceil(2)).map(move |k| (m, k))).skip(1) {
+        for &[m, k] in &EXPONENTS[1..] {
             let (lower, by) = if k > 0 { (weights[m][k - 1], k * (m + k)) } else { (weights[m - 1][0], m) };
             weights[m][k] = lower / by as f64;
         }
@@ -221,9 +211,9 @@ fn laplacian(n: usize, curvature: f64) -> [f64; 2] {
 #[repr(C, align(64))]
 struct Turn {
     /// By `m`.
-    powers: [[f64; 2]; SIDE],
+    powers: [[f64; 2]; ORDER],
     /// By `k`, the powers of its squared size.
-    squares: [f64; SIDE / 2],
+    squares: [f64; ORDER / 2],
 }
 
 impl Turn {
@@ -441,11 +431,11 @@ impl Expanding<'_> {
     fn write_laplacians<I: Isa>(&mut self, _: I) {
         let (Aligned(table), &Facing { order, curvature, ref derivatives, .. }) =
             (&mut self.room.laplacians[0], self.facing);
-        let Aligned([own, next]) = &mut Aligned([[0.0; PADDED]; 2]);
+        let Aligned([own, next]) = &mut Aligned([[0.0; ORDER + 4]; 2]);
         for n in 0..own.len() {
             [own[n], next[n]] = laplacian(n, curvature);
         }
-        unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21] {
+        unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
             table[n][0] = [derivatives[n]; 2];
         });
         // Or the compiler would keep the factors in registers, and spill them.
@@ -455,7 +445,7 @@ impl Expanding<'_> {
             unsafe {
                 let lane = |number| I::Lane::splat(number);
                 let [mut first, mut second] = [lane(table[0][power - 1][0]), lane(table[1][power - 1][0])];
-                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
+                unroll!(n in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17] {
                     if n >= order - 2 * power {
                         continue 'powers;
                     }
@@ -474,8 +464,8 @@ impl Expanding<'_> {
         let (Radial { laplacians, coefficients, .. }, &Facing { order, curvature, .. }) =
             (&mut *self.room, self.facing);
         // By the difference of the two `m`.
-        let Aligned(factors) = &mut Aligned([[0.0; 2]; PADDED]);
-        for lane in (0..2 * PADDED).step_by(I::Double::LANES) {
+        let Aligned(factors) = &mut Aligned([[0.0; 2]; ORDER]);
+        for lane in (0..2 * ORDER).step_by(I::Double::LANES) {
             // SAFETY: the argument proves the features, and vectors divide the pairs.
             unsafe {
                 let apart = I::Double::load(COUNTING.0.as_ptr().cast::<f64>().add(lane));
@@ -496,7 +486,7 @@ impl Expanding<'_> {
                     let (corner, mut own) =
                         (table.add(2 * POWERS * (ORDER + 1) * b + first), I::Double::load(given));
                     'row: {
-                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21] {
+                        unroll!(apart in [0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19] {
                             if apart >= left - 2 * b {
                                 break 'row;
                             }

@@ -34,7 +34,7 @@ pub(super) const NARROWING: [f64; DEGREES] = {
     shares
 };
 
-const TERMS: usize = Radial::terms(Radial::MOST_SIDE);
+const TERMS: usize = Radial::terms(Radial::MOST_ORDER);
 /// What the [moments](Multipole::moments) of a cell take.
 pub(crate) const ROWS: usize = size_of::<Moments>() / size_of::<Lanes>();
 
@@ -65,7 +65,7 @@ impl Moments {
 
 /// For each term `(m, k)`, its series on the sphere: the coefficients of `z^m x^(k + j)`, where `x = |z|^2 / (1 + |z|^2)`. All are positive.
 static CORRECTIONS: LazyLock<Vec<[f64; LONGEST_SERIES]>> = LazyLock::new(|| {
-    let mut lower = [[0.0; LONGEST_SERIES]; Radial::MOST_SIDE];
+    let mut lower = [[0.0; LONGEST_SERIES]; Radial::MOST_ORDER];
     let series = |&[m, k]: &[usize; 2]| {
         let mut before = 0.0;
         for (i, coefficient) in (k..).zip(&mut lower[m]) {
@@ -117,7 +117,7 @@ impl About {
         while length < LONGEST_SERIES && term > f64::EPSILON / 8.0 {
             let x = if surface == Surface::Sphere { radius * radius / (1.0 + radius * radius) } else { 0.0 };
             length += 1;
-            term *= x * (Radial::MOST_SIDE / 2 + length - 2) as f64 / length as f64;
+            term *= x * (Radial::MOST_ORDER / 2 + length - 2) as f64 / length as f64;
         }
         Self { surface, cuboid, first, coordinates, radius, length }
     }
@@ -126,7 +126,7 @@ impl About {
     /// [combined](Multipole::combined), and then [finished](Self::finish).
     pub fn of_sites(&self, first: usize) -> Multipole {
         let (mut powers, mut moments) =
-            ([[[0.0; PANEL]; 2]; Radial::MOST_SIDE], Vec::with_capacity(2 * TERMS));
+            ([[[0.0; PANEL]; 2]; Radial::MOST_ORDER], Vec::with_capacity(2 * TERMS));
         for (lane, z) in self.coordinates.iter().skip(first - self.first).take(PANEL).enumerate() {
             (powers[0][0][lane], powers[1][0][lane], powers[1][1][lane]) = (1.0, z.re, z.im);
         }
@@ -136,8 +136,8 @@ impl About {
             #[inline(always)]
             || {
                 let ([re, im], mut squares, mut x) =
-                    (powers[1], [[1.0; PANEL]; Radial::MOST_SIDE / 2], [0.0; PANEL]);
-                for m in 2..Radial::MOST_SIDE {
+                    (powers[1], [[1.0; PANEL]; Radial::MOST_ORDER / 2], [0.0; PANEL]);
+                for m in 2..Radial::MOST_ORDER {
                     let [a, b] = powers[m - 1];
                     powers[m] =
                         [lanes(|r| a[r] * re[r] - b[r] * im[r]), lanes(|r| a[r] * im[r] + b[r] * re[r])];
@@ -182,7 +182,7 @@ impl About {
         (1..DEGREES).for_each(|n| factorials[n] = factorials[n - 1] * n as f64);
         // The variables have only a part of each term's norm. That is measured for the terms that have moments.
         let (mut norms, [fixed, by_degree]) = (sums.map(f64::sqrt), multipole.roundings.map(f64::from));
-        norms[FIRST_MEASURED..Radial::MOST_SIDE].iter_mut().for_each(|norm| *norm /= 2.0);
+        norms[FIRST_MEASURED..Radial::MOST_ORDER].iter_mut().for_each(|norm| *norm /= 2.0);
         for (&[m, k], [Lanes(re), Lanes(im)]) in
             Radial::exponents().iter().zip(multipole.moments.as_chunks().0)
         {
