@@ -27,6 +27,8 @@ const WIDEST_TURNED: f64 = 179.0;
 /// A frame that has this share of the sites' whole thickness is given all of it. A table between two such frames is even along
 /// the third axis, and so has half the terms.
 const FILLING: f64 = 0.85;
+/// A half that has this share of a side of the cluster round it is given all of that side. Moments then need no shift along it.
+const NEARLY_ALL: f64 = 0.95;
 /// Adding 360 to a longitude rounds it by less than this.
 const TURNING_ERROR: f64 = 256.0 * f64::EPSILON;
 
@@ -385,10 +387,9 @@ impl Tree {
             clusters.extend([0..cut, cut..own.len()].map(|half| {
                 let corners = own[half.clone()].iter().map(|site| [site.0; 2]).reduce(union);
                 let sites = sites.start + half.start..sites.start + half.end;
-                Cluster {
-                    parent: Some(id(index)),
-                    ..self.cluster(sites, corners.expect("it has a site"), is_turned)
-                }
+                let own = self.cluster(sites, corners.expect("it has a site"), is_turned);
+                let filled = (own.is_turned == is_turned).then(|| own.frame.filling(&frame, NEARLY_ALL));
+                Cluster { parent: Some(id(index)), frame: filled.unwrap_or(own.frame), ..own }
             }));
         }
         let rows: Vec<_> = order.iter().map(|site| site.1).collect();

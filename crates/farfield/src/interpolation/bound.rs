@@ -117,6 +117,11 @@ impl ErrorBound {
             * (moves * 2.0 * (self.tails[0][1] / E).min(variogram) + of_lengths)
     }
 
+    /// Whether any of its covariances is [directed](Covariance::is_directed).
+    pub(crate) fn is_directed(&self) -> bool {
+        self.is_directed
+    }
+
     /// Its Gaussians are at most this many times as steep as plain ones. A directed one has a slope of at most
     /// `2 x (1 + x) exp(-x)` over the distance, for `x = rate * distance^2`.
     pub(crate) fn steepness(&self) -> f64 {
@@ -198,6 +203,11 @@ impl ErrorBound {
             }
         }
         Some((orders, total))
+    }
+
+    /// The error along the first side of the first frame by itself, for each order from 1.
+    pub(crate) fn by_first_order(&self, frames @ [a, b]: [&Frame; 2]) -> impl Iterator<Item = f64> {
+        self.by_order(frames, (0, a.sides(b)[0]), a.gap(b))
     }
 
     /// The error of interpolating along one straight side that is this far from the other point, by its order.

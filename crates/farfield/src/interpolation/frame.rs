@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use covariance::Covariance;
 use geometry::{EARTH_RADIUS_KM, Sites, precise_sin_cos};
 use serde::Serialize;
-use tile::Twofold;
+use tile::{PANEL, Twofold};
 
 use super::chebyshev::rule;
 use super::{MAX_ORDER, Orders, Points, rank};
@@ -150,9 +151,21 @@ impl Differences {
         (along, rest)
     }
 
-    /// Writes those on the sphere in double. Each is within seven roundoffs of itself, as that between two sites is.
+    /// Writes the covariances at those on the sphere, in double, and up to [`MAX_ORDER`] more numbers that mean nothing.
+    pub fn covariances(&self, covariance: &Covariance, nodes: [&[Twofold]; 3], values: &mut [f64]) {
+        let count = rank(nodes.map(<[_]>::len));
+        tile::vectorized(
+            #[inline(always)]
+            || self.squared_chords(nodes, values),
+        );
+        let last = values[count - 1];
+        values[count..][..PANEL].fill(last);
+        covariance.at_squared_distances(&mut values.as_chunks_mut().0[..count.div_ceil(PANEL)]);
+    }
+
+    /// Each is within seven roundoffs of itself, as that between two sites is.
     #[inline(always)]
-    pub fn squared_chords(&self, nodes: [&[Twofold]; 3], squares: &mut [f64]) {
+    fn squared_chords(&self, nodes: [&[Twofold]; 3], squares: &mut [f64]) {
         let ((along, [own, its]), mut chords) = (self.on_the_sphere(nodes), [0.0; MAX_ORDER]);
         chords.iter_mut().zip(&along).for_each(|(chord, precise)| *chord = precise.hi);
         let (gap, mut first) = (|a: Twofold, b: Twofold| (a.hi - b.hi) + (a.lo - b.lo), 0);
@@ -299,6 +312,17 @@ impl Frame {
     /// With so much more on each side.
     pub(crate) fn widened(self, margins: [f64; 3]) -> Self {
         Self { half: [0, 1, 2].map(|axis| self.half[axis] + margins[axis]), ..self }
+    }
+
+    /// With the centre and the side of an `outer` frame, along each axis on which it has at least this `share` of that side.
+    pub(crate) fn filling(mut self, outer: &Self, share: f64) -> Self {
+        for axis in 0..3 {
+            if self.half[axis] >= share * outer.half[axis] {
+                (self.centre[axis], self.half[axis]) = (outer.centre[axis], outer.half[axis]);
+                self.circles = if axis == 1 { outer.circles } else { self.circles };
+            }
+        }
+        self
     }
 
     /// Hardly wider, but every place in it is rounded differently.

@@ -1,5 +1,7 @@
 //! Multiplies by the blocks of some pairs, from weights at their points to values there.
 
+use std::cell::OnceCell;
+
 use covariance::{Covariance, Sample};
 use itertools::iproduct;
 use rustc_hash::FxHashMap;
@@ -7,11 +9,13 @@ use tile::{Doubles, PANEL};
 
 use super::block::{FEW, Multiplier, Vectors};
 use super::errors::{Charges, OfVector};
+use super::longitudes::Longitudes;
 use super::plan::{Pair, Side, magnification, points};
 use super::sampling::{BlockSample, SampledSide};
+use super::staircase::Staircase;
 use super::{Operator, Watched, add, totals};
-use crate::Points;
 use crate::tree::Id;
+use crate::{Orders, Points, Tree};
 
 /// The vectors at the points of one side.
 pub(super) enum Weights<'a> {
@@ -19,11 +23,17 @@ pub(super) enum Weights<'a> {
     AtNodes(Doubles),
 }
 
+/// That in which blocks of entries are multiplied, and blocks with turns.
+type Memory = (Multiplier, Longitudes);
+
 /// The points of one side, from the first pair that needs them to the last.
 struct Grid<'a> {
     cluster: Id,
     points: usize,
-    nodes: Option<Points>,
+    /// Nothing if it is taken at its sites.
+    orders: Option<Orders>,
+    /// Made when a block first needs their places.
+    nodes: OnceCell<Points>,
     /// Nothing until a block reads them.
     weights: Option<Weights<'a>>,
     /// Nothing until a block adds to them. It never does on a side whose products are another task's.
@@ -40,6 +50,10 @@ struct Grid<'a> {
 }
 
 impl Grid<'_> {
+    fn nodes(&self, tree: &Tree) -> Option<&Points> {
+        self.orders.map(|orders| self.nodes.get_or_init(|| tree[self.cluster].frame.nodes(orders)))
+    }
+
     fn weights(&self) -> &[f64] {
         match &self.weights {
             Some(Weights::AtSites(x)) => x,
@@ -76,8 +90,8 @@ impl<'a> Across<'a> {
         let Operator { width, has_weights, is_lower_half, .. } = *self.operator;
         let (mut uses, mut grids) = (FxHashMap::<Side, usize>::default(), FxHashMap::default());
         pairs.iter().flat_map(|pair| pair.sides).for_each(|side| *uses.entry(side).or_default() += 1);
-        let mut multiplier = Multiplier::new(width);
-        for &Pair { sides, rounding, .. } in pairs {
+        let mut memory = (Multiplier::new(width), Longitudes::default());
+        for pair @ &Pair { sides, rounding, .. } in pairs {
             // A block on the diagonal has two grids for one side.
             let is_diagonal = sides[0] == sides[1];
             let mut both = sides.map(|side| grids.remove(&side).unwrap_or_else(|| self.open(side)));
@@ -95,9 +109,9 @@ impl<'a> Across<'a> {
                 && width <= FEW
                 && self.operator.is_shared(sides.map(|side| side.0), self.part, self.vectors)
             {
-                self.shared_block(&mut both, rounding, &mut multiplier);
+                self.shared_block(&mut both, pair, &mut memory);
             } else {
-                self.block(&mut both, is_written, (is_diagonal, rounding), &mut multiplier);
+                self.block(&mut both, is_written, pair, &mut memory);
             }
             // Of a derivative, the entries between sites are charged elsewhere (Lemma 34).
             let is_charged = !is_lower_half || sides.iter().any(|side| side.1.is_some());
@@ -126,12 +140,12 @@ impl<'a> Across<'a> {
 
     fn open(&self, side @ (cluster, degrees): Side) -> Grid<'a> {
         let tree = &*self.operator.tree;
-        let nodes = degrees.map(|degrees| tree[cluster].frame.nodes(degrees.orders()));
-        let (weights, values, norms, sampled, sample) = Default::default();
+        let (nodes, weights, values, norms, sampled, sample) = Default::default();
         let moved = vec![0.0; self.operator.weighed()];
         Grid {
             cluster,
             points: points(tree, side),
+            orders: degrees.map(Staircase::orders),
             nodes,
             weights,
             values,
@@ -159,12 +173,12 @@ impl<'a> Across<'a> {
     }
 
     /// With few vectors, nearly all the work is to generate the entries. So the first of two parts multiplies both ways.
-    fn shared_block(&self, both: &mut [Grid; 2], error: f64, multiplier: &mut Multiplier) {
-        let pair = [both[0].cluster, both[1].cluster];
-        let [own, other] = if pair[0].part() == self.part { [0, 1] } else { [1, 0] };
-        let left = self.operator.passing(self.vectors).values.take_or_leave(pair, self.part, || {
+    fn shared_block(&self, both: &mut [Grid; 2], pair: &Pair, memory: &mut Memory) {
+        let ids = [both[0].cluster, both[1].cluster];
+        let [own, other] = if ids[0].part() == self.part { [0, 1] } else { [1, 0] };
+        let left = self.operator.passing(self.vectors).values.take_or_leave(ids, self.part, || {
             both[other].values = Some(Doubles::zeros(both[other].points * self.operator.width));
-            self.block(both, [true; 2], (false, error), multiplier);
+            self.block(both, [true; 2], pair, memory);
             let values = both[other].values.take().expect("the block leaves them");
             let bytes = size_of_val(&values[..]);
             ((values, std::mem::take(&mut both[other].sample)), bytes)
@@ -175,7 +189,40 @@ impl<'a> Across<'a> {
         }
     }
 
-    fn block(
+    fn block(&self, both: &mut [Grid; 2], is_written: [bool; 2], pair: &Pair, memory: &mut Memory) {
+        let is_diagonal = pair.sides[0] == pair.sides[1];
+        match pair.turns {
+            _ if self.covariance.is_diagonal() && !is_diagonal => {}
+            Some(turns) => self.by_turns(both, is_written, (turns.into(), pair.rounding), &mut memory.1),
+            None => self.by_entries(both, is_written, (is_diagonal, pair.rounding), &mut memory.0),
+        }
+    }
+
+    fn by_turns(
+        &self,
+        both: &mut [Grid; 2],
+        is_written: [bool; 2],
+        (turns, error): (usize, f64),
+        block: &mut Longitudes,
+    ) {
+        let Operator { tree, sampler, width, .. } = self.operator;
+        let sides = both.each_ref().map(|it| (&tree[it.cluster].frame, it.orders.expect("both have nodes")));
+        block.generate((self.covariance, self.vectors), sides, turns);
+        for side in (0..2).filter(|&side| is_written[side]) {
+            let mut values = both[side].values.take().expect("a side that is written has them");
+            block.multiply(side, &mut values, (both[1 - side].weights(), *width));
+            both[side].values = Some(values);
+        }
+        if let (Some(sampler), [Some(own), Some(its)]) =
+            (sampler, both.each_ref().map(|it| it.sampled.as_ref()))
+        {
+            let sample = BlockSample::new((sampler, tree), [own, its], is_written, error);
+            let measured = sample.measure_by(tree, self.covariance, |nodes| block.entry(nodes));
+            both.iter_mut().zip(&measured).for_each(|(grid, more)| grid.sample.add(more));
+        }
+    }
+
+    fn by_entries(
         &self,
         both: &mut [Grid; 2],
         is_written: [bool; 2],
@@ -183,9 +230,6 @@ impl<'a> Across<'a> {
         multiplier: &mut Multiplier,
     ) {
         let (Operator { tree, is_lower_half, sampler, .. }, covariance) = (self.operator, self.covariance);
-        if covariance.is_diagonal() && !is_diagonal {
-            return;
-        }
         let [a, b] = [both[0].points, both[1].points];
         // Rows are padded to whole panels, and columns are not.
         let order =
@@ -215,7 +259,7 @@ impl<'a> Across<'a> {
         };
         let sites = |grid: &Grid| tree.sites_of(grid.cluster);
         let at_sites = |grid: &Grid| Points::of_sites(sites(grid).0, sites(grid).1);
-        match (&rows.nodes, &columns.nodes) {
+        match (rows.nodes(tree), columns.nodes(tree)) {
             (None, None) if is_diagonal => {
                 multiply(&covariance.panels(sites(rows).0, sites(rows).1, sites(rows).1))
             }

@@ -2,6 +2,8 @@
 
 use std::sync::LazyLock;
 
+use itertools::izip;
+
 use crate::MAX_ORDER;
 
 /// A family of polynomials on `[-1, 1]`, none of which is above 1 in size there.
@@ -62,29 +64,28 @@ impl Basis {
     /// Writes in row `k`, which must be zero, the coefficients of polynomial `k` of `shift + scale * x`.
     pub fn shift(self, (shift, scale): (f64, f64), rows: &mut [[f64; MAX_ORDER]]) {
         rows[0][0] = 1.0;
-        for k in 1..rows.len() {
-            let (known, rest) = rows.split_at_mut(k);
-            let (last, row) = (&known[k - 1][..k], &mut rest[0]);
-            if self == Self::Powers {
-                row.iter_mut().zip(last).for_each(|(entry, same)| *entry = shift * same);
-                row[1..]
-                    .iter_mut()
-                    .zip(last)
-                    .for_each(|(entry, lower)| *entry = flushed(*entry + scale * lower));
-                row[0] = flushed(row[0]);
-                continue;
-            }
-            let factor = if k == 1 { 1.0 } else { 2.0 };
-            // `2 x T_j` is `T_(j+1) + T_|j-1|`.
-            for (j, &coefficient) in last.iter().enumerate() {
-                row[j] += factor * shift * coefficient;
-                row[j + 1] += factor / 2.0 * scale * coefficient;
-                row[j.abs_diff(1)] += factor / 2.0 * scale * coefficient;
-            }
-            if k > 1 {
-                row.iter_mut().zip(&known[k - 2][..k]).for_each(|(entry, before)| *entry -= before);
-            }
-        }
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                // The last row, between margins. `2 x T_j` is `T_(j+1) + T_|j-1|`.
+                let mut last = [0.0; MAX_ORDER + 2];
+                for k in 1..rows.len() {
+                    last[1..=MAX_ORDER].copy_from_slice(&rows[k - 1]);
+                    let (half, before) = if k == 1 { (0.5, [0.0; MAX_ORDER]) } else { (1.0, rows[k - 2]) };
+                    let (row, terms) = (&mut rows[k], last.array_windows());
+                    if self == Self::Powers {
+                        for (entry, [lower, same, _]) in row.iter_mut().zip(terms) {
+                            *entry = flushed(shift * same + scale * lower);
+                        }
+                        continue;
+                    }
+                    for (entry, [lower, same, higher], before) in izip!(&mut *row, terms, before) {
+                        *entry = half * (2.0 * shift * same + scale * (lower + higher)) - before;
+                    }
+                    row[1] += half * scale * last[1];
+                }
+            },
+        );
     }
 }
 

@@ -83,8 +83,13 @@ impl Operator {
     pub(super) fn precise_error(&self, grade: Grade, gap: f64) -> Option<f64> {
         let larger =
             |most: f64, kernel: &Kernel| Some(most.max(kernel.precise?[usize::from(grade == Grade::Full)]));
+        Some(self.kernels.iter().try_fold(0.0, larger)? + self.precise_misplacement(gap))
+    }
+
+    /// What the places of such nodes add to the error of a value.
+    pub(super) fn precise_misplacement(&self, gap: f64) -> f64 {
         // No Gaussian has a slope above 1 over the distance.
-        let misplacement = PRECISE_PLACE * if self.tree.is_spherical() { EARTH_RADIUS_KM / gap } else { 1.0 };
-        Some(self.kernels.iter().try_fold(0.0, larger)? + self.bound.largest(0.0) * misplacement)
+        self.bound.largest(0.0)
+            * (PRECISE_PLACE * if self.tree.is_spherical() { EARTH_RADIUS_KM / gap } else { 1.0 })
     }
 }

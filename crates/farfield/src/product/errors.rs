@@ -132,7 +132,7 @@ impl Errors {
         let (tree, mut entries) = (&*operator.tree, 0);
         let (size, run) = (|(cluster, _): Side| tree[cluster].sites.len(), tree.run(region));
         let meets_region = |id: Id| tree[id].sites.start < run.end && run.start < tree[id].sites.end;
-        for &Pair { sides: [a, b], error, rounding, is_dropped, ref grid } in pairs {
+        for &Pair { sides: [a, b], error, rounding, is_dropped, ref grid, .. } in pairs {
             let ways = [[a, b], [b, a]].into_iter().take(if a == b { 1 } else { 2 });
             for [own, other] in ways.filter(|[own, _]| meets_region(own.0)) {
                 entries += size(own).min(run.len()) * size(other);

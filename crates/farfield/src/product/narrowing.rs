@@ -36,7 +36,7 @@ const SINGLE_UNITS: f64 = 8_192.0;
 /// A moment of degree zero may be summed in single if the step has this many bits. Each further two bits take one more degree.
 const SINGLE_BITS: i32 = 21;
 /// If the degrees in double must reach further than this, too few are left to gain by single.
-const LARGEST_HEAD: usize = 13;
+const LARGEST_HEAD: usize = 16;
 /// Adding this rounds a number to a whole one, which then stands in the last bits.
 const WHOLE: f64 = (3_u64 << 51) as f64;
 /// The vectors come in multiples of this.

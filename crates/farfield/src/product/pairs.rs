@@ -53,7 +53,9 @@ impl Operator {
     }
 
     fn with_rounding(&self, mut pairs: Vec<Pair>) -> Vec<Pair> {
-        for Pair { sides, rounding, .. } in pairs.iter_mut().filter(|pair| pair.grid.is_none()) {
+        for Pair { sides, rounding, .. } in
+            pairs.iter_mut().filter(|pair| pair.grid.is_none() && pair.turns.is_none())
+        {
             let frames = sides.map(|side| &self.tree[side.0].frame);
             *rounding = self.entry_error(frames, sides.map(|side| side.1.is_some()), self.variogram(frames));
         }

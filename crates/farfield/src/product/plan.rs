@@ -19,6 +19,8 @@ const MOST_NODES: f64 = 0.9;
 const LEAST_SEPARATION: f64 = UNIONS_APART / 2.0;
 /// The same for a coupling, whose high degrees cost less. Two boxes of two squares each may then be one square apart.
 const LEAST_IN_COUPLINGS: f64 = 0.44;
+/// And for a block with [turns](super::longitudes), which has no powers to magnify its rounding.
+const LEAST_WITH_TURNS: f64 = 0.48;
 /// Nor, with many vectors, if a cluster of fewer sites than the first of these would need more moments than the second for each.
 /// They would outweigh the vectors, and save little.
 const BULKY: (usize, f64) = (128, 1.5);
@@ -28,8 +30,15 @@ const LARGE: f64 = 300.0;
 const LARGE_WITHOUT_POWERS: f64 = 600.0;
 /// The same for few vectors, whose moments cost little beside the tables.
 const LARGE_FOR_FEW: f64 = 1_000.0;
+/// And with turns, which cost far less than the entries of a large block.
+const LARGE_WITH_TURNS: f64 = 3_000.0;
 /// Interpolated frames with this separation gain nothing by being cut.
 const WELL_APART: f64 = 0.7;
+/// To plan a block takes longer than is saved, if it costs less than this many of the least tables.
+const SELDOM_BEATEN: f64 = 3.3;
+/// The same for a whole product on a surface, unless a part of the block might be dropped. A smaller cluster would need moments of its own, beside those of the
+/// cluster round it.
+const SELDOM_BEATEN_IF_DENSE: f64 = 12.0;
 /// A table aims at this share of the tolerance. It uses all of that, and nodes about as much, since their orders are whole.
 const TABLE_SHARE: f64 = 0.4;
 /// The shares of a table's error that may come of interpolation, and of its arithmetic.
@@ -62,12 +71,14 @@ pub(super) struct Pair {
     pub sides: [Side; 2],
     /// A bound on the error of each entry. With a table it is the tolerance, and any excess is charged later.
     pub error: f64,
-    /// A bound on the rounding error of each generated entry. It is filled in once the pair has been chosen.
+    /// A bound on the rounding error of each generated entry. Without turns, it is filled in once the pair has been chosen.
     pub rounding: f64,
     /// Whether the entries are so small that they count as zero.
     pub is_dropped: bool,
     /// That of its table. Without one, its entries are generated.
     pub grid: Option<Grid>,
+    /// The [turns](super::longitudes) from which its entries are interpolated, if they are.
+    pub turns: Option<u8>,
 }
 
 impl Pair {
@@ -78,6 +89,7 @@ impl Pair {
             rounding: 0.0,
             is_dropped: false,
             grid: None,
+            turns: None,
         }
     }
 
@@ -117,6 +129,7 @@ impl Planner<'_> {
             planner
                 .dropped(clusters)
                 .or_else(|| planner.tabulated(clusters))
+                .or_else(|| planner.by_turns(clusters))
                 .or_else(|| planner.at_nodes(clusters))
         };
         planners.find_map(within).unwrap_or_else(|| Pair {
@@ -155,10 +168,10 @@ impl Planner<'_> {
     fn cheapest(&self, clusters: [Id; 2]) -> Priced {
         let priced = |pair: Pair| (pair, self.operator.cost(&pair));
         let plain = priced(self.dropped(clusters).unwrap_or(Pair::at_sites(clusters)));
-        if plain.1 < self.operator.trifle(clusters) || clusters[0] == clusters[1] {
+        if plain.1 < self.trifle(clusters) || clusters[0] == clusters[1] {
             return plain;
         }
-        let tabulated = self.tabulated(clusters).map(priced);
+        let tabulated = self.tabulated(clusters).or_else(|| self.by_turns(clusters)).map(priced);
         let is_beatable = tabulated.is_none_or(|(pair, cost)| self.operator.least_by_nodes(&pair) < cost);
         let at_nodes = is_beatable.then(|| self.at_nodes(clusters)).flatten().map(priced);
         tabulated.into_iter().chain(at_nodes).fold(plain, |best, it| if it.1 < best.1 { it } else { best })
@@ -231,6 +244,23 @@ impl Planner<'_> {
             .find_map(|grade| with_arithmetic(grade).filter(|pair| pair.error <= tolerance || is_best(grade)))
     }
 
+    /// With nodes in both frames, and entries that are interpolated in the difference of their longitudes.
+    fn by_turns(&self, clusters: [Id; 2]) -> Option<Pair> {
+        let (operator, [a, b]) = (self.operator, self.frames(clusters));
+        if !operator.has_turns()
+            || !self.are_apart(clusters)
+            || a.half_of_longitudes() * b.half_of_longitudes() == 0.0
+        {
+            return None;
+        }
+        let (pair, differences) = (self.interpolated(clusters, [true; 2])?, a.differences(b));
+        let frames = differences.frames.each_ref();
+        let of_value = operator.entry_error(frames, [false; 2], operator.variogram([a, b]))
+            + operator.precise_misplacement(a.gap(b));
+        let turns = 1 + operator.bound.by_first_order(frames).position(|error| error <= of_value)?;
+        Some(Pair { turns: Some(turns as u8), rounding: (1.0 + lebesgue([turns, 1, 1])) * of_value, ..pair })
+    }
+
     /// With nodes in one frame or in both, and in that of any union.
     fn at_nodes(&self, clusters: [Id; 2]) -> Option<Pair> {
         let is_union = clusters.map(|cluster| self.tree.is_union(cluster));
@@ -295,10 +325,21 @@ impl Planner<'_> {
         let clusters = whole.sides.map(|side| side.0);
         let ([a, b], is_interpolated) =
             (self.frames(clusters), whole.sides.iter().all(|side| side.1.is_some()));
-        if cost < self.operator.trifle(clusters) || is_interpolated && a.separation(b) > WELL_APART {
+        if cost < self.trifle(clusters) || is_interpolated && a.separation(b) > WELL_APART {
             return None;
         }
         self.halves(clusters)
+    }
+
+    /// A block that costs less than this gains nothing by interpolation, or by being cut.
+    fn trifle(&self, clusters: [Id; 2]) -> f64 {
+        let (operator, frames) = (self.operator, self.frames(clusters));
+        let may_drop = || {
+            let reach = self.gap(clusters) + frames.map(longest).iter().sum::<f64>();
+            !operator.is_centred() && operator.bound.largest(reach) <= self.entry_tolerance(clusters)
+        };
+        let is_dense = self.tree.is_level() && !operator.is_lower_half && !may_drop();
+        operator.least_cost(clusters) * if is_dense { SELDOM_BEATEN_IF_DENSE } else { SELDOM_BEATEN }
     }
 
     /// Cuts the larger of the clusters that may be cut.
@@ -317,10 +358,14 @@ impl Planner<'_> {
         Some(halves.into_iter().flatten())
     }
 
-    /// Whether they are far enough apart for a table.
+    /// Whether they are far enough apart for a table, or for turns.
     fn are_apart(&self, clusters: [Id; 2]) -> bool {
         let [a, b] = self.frames(clusters);
-        let least = if self.operator.is_coupled { LEAST_IN_COUPLINGS } else { LEAST_SEPARATION };
+        let least = match self.operator {
+            operator if operator.is_coupled => LEAST_IN_COUPLINGS,
+            operator if operator.has_turns() => LEAST_WITH_TURNS,
+            _ => LEAST_SEPARATION,
+        };
         a.separation(b) >= least * self.caution(clusters[0]).max(self.caution(clusters[1]))
     }
 
@@ -328,6 +373,7 @@ impl Planner<'_> {
     fn caution(&self, cluster: Id) -> f64 {
         let large = match self.operator {
             Operator { is_coupled: true, .. } => LARGE_WITHOUT_POWERS,
+            operator if operator.has_turns() => LARGE_WITH_TURNS,
             Operator { width: ..=FEW, basis: Basis::Powers, .. } => LARGE_FOR_FEW,
             Operator { width: ..=FEW, .. } => LARGE_WITHOUT_POWERS,
             _ => LARGE,

@@ -83,6 +83,26 @@ impl<'a> BlockSample<'a> {
 
     /// What each side's draws come to, once all panels have been read.
     pub fn measure(&self, tree: &Tree, covariance: &Covariance) -> [Sample; 2] {
+        self.measure_less(tree, covariance, |_| Twofold::ZERO)
+    }
+
+    /// The same for a block that has no panels, but gives its `entry` for a row and a column.
+    pub fn measure_by(
+        mut self,
+        tree: &Tree,
+        covariance: &Covariance,
+        entry: impl Fn([usize; 2]) -> Twofold,
+    ) -> [Sample; 2] {
+        self.draws.iter_mut().flatten().flat_map(|it| &mut it.entries).for_each(|draw| draw.generated = 0.0);
+        self.measure_less(tree, covariance, entry)
+    }
+
+    fn measure_less(
+        &self,
+        tree: &Tree,
+        covariance: &Covariance,
+        entry: impl Fn([usize; 2]) -> Twofold,
+    ) -> [Sample; 2] {
         let [rows, columns] = self.sides;
         let noise = |[row, column]: [usize; 2]| match rows.side == columns.side && row == column {
             true => {
@@ -93,7 +113,7 @@ impl<'a> BlockSample<'a> {
         };
         let points = |[row, column]: [usize; 2]| [rows.point(tree, row), columns.point(tree, column)];
         let subtracted = covariance.subtracted();
-        let measure = |draws| self.sampler.measure(draws, points, |at| noise(at) - subtracted);
+        let measure = |draws| self.sampler.measure(draws, points, |at| noise(at) - subtracted - entry(at));
         self.draws.each_ref().map(|draws| draws.as_ref().map(measure).unwrap_or_default())
     }
 }

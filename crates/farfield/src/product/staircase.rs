@@ -20,9 +20,23 @@ static SECTIONS: LazyLock<[[f64; MAX_ORDER]; MAX_ORDER + 1]> = LazyLock::new(|| 
     })
 });
 
+/// [`in_oval`] for one plane, by the first two orders and the second degree.
+static FLAT: LazyLock<Vec<[[u8; MAX_ORDER]; MAX_ORDER + 1]>> = LazyLock::new(|| {
+    (0..=MAX_ORDER).map(|x| from_fn(|y| from_fn(|j| section([x, y, 1], [j, 0]) as u8))).collect()
+});
+
 /// How many degrees along the first axis the oval of some orders has, with these along the second and the third.
 #[inline(always)]
-pub(super) fn in_oval([x, y, z]: Orders, [j, k]: [usize; 2]) -> usize {
+pub(super) fn in_oval(orders @ [x, y, z]: Orders, degrees @ [j, k]: [usize; 2]) -> usize {
+    match z {
+        _ if k >= z => 0,
+        1 => FLAT[x][y][j].into(),
+        _ => section(orders, degrees),
+    }
+}
+
+#[inline(always)]
+fn section([x, y, z]: Orders, [j, k]: [usize; 2]) -> usize {
     let left = SECTIONS[z][k] - (f64::from(j as u8) / f64::from(y.max(1) as u8)).powi(2);
     if left > 0.0 { usize::from((0.999_999 * f64::from(x as u8) * left.sqrt()) as u8) + 1 } else { 0 }
 }

@@ -193,13 +193,7 @@ impl Tabulator {
         let nodes = grid.sampled().map(<[_]>::len);
         let (count, values) = (rank(nodes), &mut self.values.hi);
         if differences.is_spherical() {
-            tile::vectorized(
-                #[inline(always)]
-                || differences.squared_chords(grid.sampled(), values),
-            );
-            let last = values[count - 1];
-            values[count..][..PANEL].fill(last);
-            covariance.at_squared_distances(&mut values.as_chunks_mut().0[..count.div_ceil(PANEL)]);
+            differences.covariances(covariance, grid.sampled(), values);
         } else {
             let [a, b] = &differences.frames;
             let third = nodes[2] << usize::from(grid.is_even);
@@ -446,7 +440,7 @@ pub(super) fn total([a, b, c, d, e, f, g, h]: [f64; LANES]) -> f64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::sync::Arc;
 
     use covariance::Model;
@@ -460,9 +454,9 @@ mod tests {
     use crate::tree::Id;
     use crate::{Operator, Outline, Package, Tree};
 
-    const SITES: usize = 128;
+    pub const SITES: usize = 128;
 
-    struct NoVectors;
+    pub struct NoVectors;
 
     impl Vectors for NoVectors {
         fn package(&self, _: usize) -> Package<'_> {
@@ -475,7 +469,7 @@ mod tests {
     }
 
     /// Two boxes of sites, with their corners first.
-    fn draw(rng: &mut impl Rng, is_spherical: bool, is_thick: bool) -> Sites {
+    pub fn draw(rng: &mut impl Rng, is_spherical: bool, is_thick: bool) -> Sites {
         let size = 10f64.powf(rng.random_range(-3.0..0.5));
         let halves: [[f64; 3]; 2] = [0; 2].map(|_| [0; 3].map(|_| size * rng.random_range(0.1..1.0)));
         let (angle, distance) = (rng.random_range(0.0..7.0_f64), size * rng.random_range(3.0..9.0));

@@ -21,6 +21,24 @@ impl Rule {
     pub fn coefficients(&self) -> &[[f64; MAX_ORDER]; MAX_ORDER] {
         &self.matrix[0].0
     }
+
+    /// The polynomial that has these values at the nodes, at one place, in double-double.
+    pub fn interpolate(&self, values: &[f64], place: Twofold) -> Twofold {
+        let (last, [hi, lo]) = (self.nodes.len() - 1, &self.matrix);
+        tile::vectorized(
+            #[inline(always)]
+            || {
+                // The barycentric formula, with the gaps so far as the common denominator.
+                let (mut above, mut below, mut gaps) = (Twofold::ZERO, Twofold::ZERO, Twofold::from(1.0));
+                for (nth, (&node, &value)) in self.nodes.iter().zip(values).enumerate() {
+                    let (term, gap) =
+                        (gaps * Twofold { hi: hi.0[nth][last], lo: lo.0[nth][last] }, place - node);
+                    (above, below, gaps) = (above * gap + term * value, below * gap + term, gaps * gap);
+                }
+                above / below
+            },
+        )
+    }
 }
 
 pub(super) fn rule(order: usize) -> &'static Rule {

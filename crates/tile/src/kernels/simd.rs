@@ -59,6 +59,8 @@ pub(super) trait Complexes: Solving<Word = f64> {
     unsafe fn times(self, factor: [f64; 2]) -> Self;
     /// In each pair, the first lane less the second: of this vector, and then of the other.
     unsafe fn differences(self, other: Self) -> Self;
+    /// Pairs of each lane with that of the other, in order.
+    unsafe fn paired(self, other: Self) -> [Self; 2];
 }
 
 impl Complexes for [f64; 2] {
@@ -81,6 +83,11 @@ impl Complexes for [f64; 2] {
     #[inline(always)]
     unsafe fn differences(self, other: Self) -> Self {
         [self[0] - self[1], other[0] - other[1]]
+    }
+
+    #[inline(always)]
+    unsafe fn paired(self, other: Self) -> [Self; 2] {
+        [[self[0], other[0]], [self[1], other[1]]]
     }
 }
 

@@ -11,7 +11,7 @@ use std::mem::MaybeUninit;
 use super::convolution::MOST_TERMS;
 use super::family::{Family, Job};
 use super::simd::{Complexes, Isa, Vector};
-use crate::{Aligned, Twofold};
+use crate::Aligned;
 
 /// The most lines that are multiplied together.
 const LINES: usize = 8;
@@ -75,10 +75,10 @@ impl<const IS_PRECISE: bool, const IS_MIRRORED: bool> Job for Turning<'_, IS_PRE
                 |pair| I::Double::splat_pair(pair)
             };
             match (IS_PRECISE, I::Double::LANES) {
-                (_, 2) => self.all::<Fused, 3>(|pair| Fused::load(pair)),
-                (true, 4) => self.all::<I::Double, 3>(splat_pair),
-                (true, _) => self.all::<I::Double, 6>(splat_pair),
-                (false, _) => self.all::<I::Double, LINES>(splat_pair),
+                (_, 2) => self.all::<Fused, I::Double, 3>(|pair| Fused::load(pair)),
+                (true, 4) => self.all::<I::Double, I::Double, 3>(splat_pair),
+                (true, _) => self.all::<I::Double, I::Double, 6>(splat_pair),
+                (false, _) => self.all::<I::Double, I::Double, LINES>(splat_pair),
             }
         }
     }
@@ -91,34 +91,36 @@ impl<const IS_PRECISE: bool, const IS_MIRRORED: bool> Turning<'_, IS_PRECISE, IS
     /// Writes the first half of the indices of `count` lines from the `first` on. A middle index has no mirror image.
     ///
     /// # Safety
-    /// The arrays have their [`OVERRUN`].
+    /// The CPU has the features of `W`, and the arrays have their [`OVERRUN`].
     #[inline(always)]
-    unsafe fn fold(&self, [first, count]: [usize; 2], Aligned([high, low]): &mut Folded) {
+    unsafe fn fold<W: Complexes>(&self, [first, count]: [usize; 2], Aligned(folded): &mut Folded) {
         let Self { from, order, lines, .. } = *self;
-        for index in 0..order.div_ceil(2) {
-            for nth in 0..count.div_ceil(LINES) {
-                // SAFETY: the caller vouches for the overrun.
-                let at = |part: usize, index: usize| unsafe {
-                    from[part].add(index * lines + first + nth * LINES).cast::<[f64; LINES]>().read()
-                };
-                let image = |part: usize| {
-                    if 2 * index + 1 < order { at(part, order - 1 - index) } else { [0.0; LINES] }
-                };
-                let ([own, own_lo], [its, its_lo]) = ([at(0, index), at(1, index)], [image(0), image(1)]);
-                let mut parts = [[[0.0; LINES]; 2]; 2];
-                for (way, sign) in [1.0, -1.0].into_iter().enumerate() {
-                    for line in 0..LINES {
-                        let sum = Twofold::sum_of(own[line], sign * its[line]);
-                        (parts[0][way][line], parts[1][way][line]) =
-                            (sum.hi, sum.lo + (own_lo[line] + sign * its_lo[line]));
+        // SAFETY: as the caller vouches. An index has room for two numbers from each of `FOLDED` lines.
+        unsafe {
+            let (plus, minus) = (W::splat(1.0), W::splat(-1.0));
+            for index in 0..order.div_ceil(2) {
+                for line in (0..count).step_by(W::LANES) {
+                    let [mut own, mut its, mut sums, mut differences] = [[W::zero(); 2]; 4];
+                    for part in 0..=usize::from(IS_PRECISE) {
+                        own[part] = W::load(from[part].add(index * lines + first + line));
+                        if 2 * index + 1 < order {
+                            its[part] = W::load(from[part].add((order - 1 - index) * lines + first + line));
+                        }
                     }
-                }
-                for (to, part) in
-                    [&mut *high, &mut *low].into_iter().zip(parts).take(1 + usize::from(IS_PRECISE))
-                {
-                    // Or the compiler would work them out one by one.
-                    let [sums, differences] = std::hint::black_box(part);
-                    to[index][nth].write(std::array::from_fn(|line| [sums[line], differences[line]]));
+                    for (to, sign) in [(&mut sums, plus), (&mut differences, minus)] {
+                        // What the sum of the high parts loses is found as in `Twofold::sum_of`.
+                        to[0] = its[0].mul_add(sign, own[0]);
+                        let kept = own[0].mul_add(minus, to[0]);
+                        let of_own = kept.mul_add(minus, to[0]).mul_add(minus, own[0]);
+                        let lost = kept.mul_add(minus, its[0].mul(sign)).mul_add(plus, of_own);
+                        to[1] = its[1].mul_add(sign, own[1]).mul_add(plus, lost);
+                    }
+                    for part in 0..=usize::from(IS_PRECISE) {
+                        let to = folded[part][index].as_mut_ptr().cast::<f64>().add(2 * line);
+                        let [low, high] = sums[part].paired(differences[part]);
+                        low.store(to);
+                        high.store(to.add(W::LANES));
+                    }
                 }
             }
         }
@@ -127,15 +129,20 @@ impl<const IS_PRECISE: bool, const IS_MIRRORED: bool> Turning<'_, IS_PRECISE, IS
     /// A line's last register may reach into the next line, so it is written before that line's first.
     ///
     /// # Safety
-    /// The CPU has the features of `V`, and the arrays have their [`OVERRUN`].
+    /// The CPU has the features of `V` and of `W`, which folds, and the arrays have their [`OVERRUN`].
     #[inline(always)]
-    unsafe fn all<V: Vector<Word = f64>, const N: usize>(&self, splat_pair: impl Fn(*const f64) -> V) {
+    unsafe fn all<V: Vector<Word = f64>, W: Complexes, const N: usize>(
+        &self,
+        splat_pair: impl Fn(*const f64) -> V,
+    ) {
         let Self { from, to, matrix, order, lines, bias } = *self;
         let mut folded: Folded = Aligned([[[MaybeUninit::uninit(); FOLDED / LINES]; MOST_TERMS / 2]; 2]);
         for first in (0..lines).step_by(N) {
             if IS_MIRRORED && first % FOLDED == 0 {
                 // SAFETY: the caller vouches for the overrun.
-                unsafe { self.fold([first, FOLDED.min((lines - first).next_multiple_of(N))], &mut folded) };
+                unsafe {
+                    self.fold::<W>([first, FOLDED.min((lines - first).next_multiple_of(N))], &mut folded)
+                };
             }
             for lane in (0..order).step_by(V::LANES).rev() {
                 // SAFETY: the caller vouches for both. A row of the matrix is a whole number of registers, and these lines
@@ -218,6 +225,7 @@ mod tests {
 
     use super::super::family::UNDER_TEST;
     use super::*;
+    use crate::Twofold;
 
     #[test]
     fn every_family_gives_the_same_bits_and_the_precise_step_keeps_26_digits() {

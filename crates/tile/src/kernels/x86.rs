@@ -170,6 +170,10 @@ impl Complexes for __m256d {
             _mm256_fmaddsub_pd(self, Self::splat(factor[0]), self.swapped().mul(Self::splat(factor[1])))
         }
         fn differences(self, other: Self) -> Self { _mm256_hsub_pd(self, other) }
+        fn paired(self, other: Self) -> [Self; 2] {
+            let (even, odd) = (_mm256_unpacklo_pd(self, other), _mm256_unpackhi_pd(self, other));
+            [_mm256_permute2f128_pd::<0x20>(even, odd), _mm256_permute2f128_pd::<0x31>(even, odd)]
+        }
     }
 }
 
@@ -182,6 +186,10 @@ impl Complexes for __m512d {
         }
         fn differences(self, other: Self) -> Self {
             _mm512_sub_pd(_mm512_unpacklo_pd(self, other), _mm512_unpackhi_pd(self, other))
+        }
+        fn paired(self, other: Self) -> [Self; 2] {
+            let low = _mm512_permutex2var_pd(self, _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11), other);
+            [low, _mm512_permutex2var_pd(self, _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15), other)]
         }
     }
 }
