@@ -36,7 +36,7 @@ const LARGE_WITH_TURNS: f64 = 3_000.0;
 const WELL_APART: f64 = 0.7;
 /// To plan a block takes longer than is saved, if it costs less than this many of the least tables.
 const SELDOM_BEATEN: f64 = 3.3;
-/// The same for a whole product on a surface, unless a part of the block might be dropped. A smaller cluster would need moments of its own, beside those of the
+/// The same on a surface, unless a part of the block might be dropped. A smaller cluster would need moments of its own, beside those of the
 /// cluster round it.
 const SELDOM_BEATEN_IF_DENSE: f64 = 12.0;
 /// A table aims at this share of the tolerance. It uses all of that, and nodes about as much, since their orders are whole.
@@ -338,7 +338,7 @@ impl Planner<'_> {
             let reach = self.gap(clusters) + frames.map(longest).iter().sum::<f64>();
             !operator.is_centred() && operator.bound.largest(reach) <= self.entry_tolerance(clusters)
         };
-        let is_dense = self.tree.is_level() && !operator.is_lower_half && !may_drop();
+        let is_dense = self.tree.is_level() && !may_drop();
         operator.least_cost(clusters) * if is_dense { SELDOM_BEATEN_IF_DENSE } else { SELDOM_BEATEN }
     }
 
