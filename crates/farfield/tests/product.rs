@@ -2,10 +2,11 @@
 
 mod common;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model};
-use farfield::{Errors, Operator, Outline, Tree};
+use farfield::{Contents, Errors, Operator, Outline, Package, Packing, Passing, Tree, Vectors, Watched};
 use geometry::{Hierarchy, Sites};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -110,6 +111,55 @@ fn the_bits_do_not_depend_on_the_gang_and_the_lower_half_gives_the_same_form() {
         assert!(one == three && one == many, "{layout}");
         let half = one.iter().step_by(vectors + 1).sum::<f64>() / 2.0;
         assert!((2.0 * half / whole - 1.0).abs() < 1e-11, "{layout}: {half} is not half of {whole}");
+    }
+}
+
+/// The vectors, with excerpts in place of their packages.
+struct Excerpted<'a>(&'a dyn Vectors, HashMap<usize, (Contents, Vec<f64>)>, Passing);
+
+impl Vectors for Excerpted<'_> {
+    fn package(&self, part: usize) -> Package<'_> {
+        Package { contents: &self.1[&part].0, numbers: &self.1[&part].1 }
+    }
+
+    fn gather(&self, region: usize, sites: &[u32], rows: &mut [f64]) {
+        self.0.gather(region, sites, rows);
+    }
+
+    fn passing(&self) -> Option<&Passing> {
+        Some(&self.2)
+    }
+
+    fn watch(&self, _: Watched, _: &mut [f64]) {}
+}
+
+#[test]
+fn excerpts_have_far_fewer_rows_and_give_the_same_bits() {
+    let mut rng = ChaCha8Rng::seed_from_u64(7);
+    for (layout, unit, vectors) in
+        [("uniform", 1.0, 1), ("cities", 1.0, 2), ("globe", 1e4, 1), ("slab", 1.0, 1)]
+    {
+        let (sites, tree) = common::tree_of(&common::layout(layout, 24_000, &mut rng), 20);
+        let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.3 * unit, 0.5, 0.1)));
+        let operator = Operator::new(tree.clone(), covariance, 1e-8, vectors).unwrap();
+        let x = signs(sites.len() * vectors, &mut rng);
+        let rows = common::by_region((&tree, &operator), &x, 3, &|_, _| (), |region, vectors, distant| {
+            let (excerpt, mut all, mut rows) = (operator.excerpts(region), HashMap::new(), [0; 2]);
+            for part in (0..tree.parts()).filter(|&part| operator.reads(region, part)) {
+                let Packing { contents, numbers } = excerpt(part, vectors.package(part));
+                rows = [rows[0] + contents.rows(), rows[1] + vectors.package(part).contents.rows()];
+                all.insert(part, (contents, numbers.iter().flat_map(|it| it.iter().copied()).collect()));
+            }
+            let [cut, whole] = [&Excerpted(vectors, all, Passing::default()), vectors]
+                .map(|it| operator.multiply(region, it, &|union| &distant[union - tree.regions()]).unwrap());
+            assert!(
+                cut.y[..] == whole.y[..] && cut.errors.coefficients == whole.errors.coefficients,
+                "{layout}"
+            );
+            Some(rows)
+        });
+        let [cut, whole] = [0, 1].map(|nth| rows.iter().map(|it| it[nth]).sum::<usize>());
+        assert!(4 * cut < 3 * whole, "{layout}: {cut} rows for {whole}");
     }
 }
 

@@ -243,7 +243,7 @@ impl Narrowing {
 }
 
 /// Visits each row of some moments in turn, with its prediction and its total degree. The visit may write the row. No product is
-/// fused, so every CPU predicts alike.
+/// fused, so every CPU predicts alike. Against Chebyshev polynomials nothing is predicted.
 #[inline(always)]
 fn predict(
     (degrees, numbers): (Staircase, &mut [f64]),
@@ -251,6 +251,19 @@ fn predict(
     mut visit: impl FnMut(&mut [f64], &[f64], usize),
 ) {
     let (Space { width, bases }, starts, [_, lines, planes]) = (space, degrees.starts(), degrees.orders());
+    if !bases.contains(&Basis::Powers) {
+        let (nothing, mut rows) = (vec![0.0; width], numbers.chunks_exact_mut(width));
+        return tile::vectorized(
+            #[inline(always)]
+            || {
+                for ([j, k], length) in degrees.lines() {
+                    for (degree, row) in (j + k..j + k + length).zip(&mut rows) {
+                        visit(row, &nothing, degree);
+                    }
+                }
+            },
+        );
+    }
     // Moments against the monic Chebyshev polynomials along the first axis, and along the first two.
     let [mut once, mut twice] =
         [true, planes > 1].map(|is_read| Doubles::zeros(usize::from(is_read) * numbers.len()));

@@ -155,6 +155,23 @@ impl Tabulator {
         Coefficients { nodes, numbers: &self.values.hi, constant, error, factor }
     }
 
+    /// The same without its smallest coefficients, whose sizes add up to about the `budget`. That sum is added to its error.
+    pub fn trimmed(
+        &mut self,
+        kernel: &Kernel,
+        (differences, grid): (&Differences, &Grid),
+        budget: f64,
+        vectors: &dyn Vectors,
+    ) -> Coefficients<'_> {
+        let Coefficients { constant, error, factor, .. } =
+            self.interpolate(kernel, (differences, grid), vectors);
+        let (nodes, [dropped, _]) = tile::vectorized(
+            #[inline(always)]
+            || self.cut((differences, &Grid { terms: grid.nodes, ..*grid }), budget / factor),
+        );
+        Coefficients { nodes, numbers: &self.kept.hi, constant, error: error + dropped, factor }
+    }
+
     /// Makes a table in powers that is within the tolerance, unless the grid allows too few terms.
     pub fn make(
         &mut self,
@@ -522,6 +539,38 @@ pub(super) mod tests {
             }
         }
         [anywhere, ROUNDOFF * roundoffs]
+    }
+
+    /// Lemma 39.
+    #[test]
+    fn a_trimmed_table_is_charged_for_what_it_has_lost() {
+        let (mut rng, mut tabulator, mut shorter) = (ChaCha8Rng::seed_from_u64(2), Tabulator::default(), 0);
+        for case in 0..40 {
+            let sites = Arc::new(draw(&mut rng, false, false));
+            let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 2 * SITES, SITES)));
+            let covariance =
+                Covariance::new(&Model::matern(1.0, tree.diameter(), rng.random_range(0.2..2.0), 0.1));
+            let operator = Operator::new(tree.clone(), Arc::new(covariance), 1e-7, 8).unwrap().coupled();
+            let (pair, kernel) = (operator.planner().whole([0, 1].map(Id::of_part)), &operator.kernels[0]);
+            let given = (&tree.frame(0).differences(&tree.frame(1)), &pair.grid.unwrap());
+            let Coefficients { nodes, numbers, error, .. } = tabulator.interpolate(kernel, given, &NoVectors);
+            let (whole, trimmed) =
+                (numbers.to_vec(), tabulator.trimmed(kernel, given, pair.error, &NoVectors));
+            let [length, lines, _] = trimmed.nodes;
+            let kept = |j: usize, i: usize| {
+                if i < length && j < lines { trimmed.numbers[j * length + i] } else { 0.0 }
+            };
+            let lost: f64 = iproduct!(0..nodes[1], 0..nodes[0])
+                .zip(whole)
+                .map(|((j, i), it)| (it - kept(j, i)).abs())
+                .sum();
+            assert!(
+                lost > 0.0 && 1.001 * trimmed.error >= error + lost && lost < 2.0 * pair.error,
+                "case {case}"
+            );
+            shorter += usize::from(rank(trimmed.nodes) < rank(nodes));
+        }
+        assert!(shorter > 30, "{shorter}");
     }
 
     /// Lemma 33, against values in double-double at pairs of sites.

@@ -21,6 +21,10 @@ use super::tails::Units;
 use super::{Kernel, Operator, Vectors};
 use crate::tree::Id;
 
+/// The share of a coupling's tolerance that goes on dropping its table's smallest coefficients. Each is charged its own size, where its
+/// entries in the coupling would be charged several times that.
+const TRIMMED: f64 = 0.4;
+
 /// One task's pass over its pairs with tables.
 pub(super) struct Translation<'a> {
     pub operator: &'a Operator,
@@ -160,7 +164,11 @@ impl Translation<'_> {
         let units @ Units { sizes, .. } = &operator.narrowing.units;
         let degrees = pair.sides.map(|side| side.1.expect("a table reads moments"));
         let differences = operator.tree[ids[0]].frame.differences(&operator.tree[ids[1]].frame);
-        let table = tabulator.interpolate(self.kernel, (&differences, grid), self.vectors);
+        // A sphere's table has so many coefficients that to trim them would take longer than it saves.
+        let table = match differences.is_spherical() {
+            true => tabulator.interpolate(self.kernel, (&differences, grid), self.vectors),
+            false => tabulator.trimmed(self.kernel, (&differences, grid), TRIMMED * pair.error, self.vectors),
+        };
         let wanted =
             [0, 1].map(|own| ids[own].part() == self.part && operator.takes([ids[own], ids[1 - own]]));
         let errors = coupling.make(

@@ -3,12 +3,11 @@
 //! The fine operator is a quarter of the far field's time, and half of it on the sphere, but it has few vectors. So all that it reads
 //! for one span fits in a small tile, the span's *bundle*. From that alone any node makes the very bits that the owner would.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use farfield::{Contents, Errors, Operator, Package, Vectors, Watched};
+use farfield::{Contents, Errors, Operator, Package, Packing, Vectors, Watched};
 use graph::class::{Inputs, Node, Plan, Ran, Step, TaskClass, inputs, whole};
 use graph::{Class, Failure, Summary};
 use itertools::Itertools;
@@ -97,35 +96,40 @@ impl Collector<2> for Bundles {
         self.0[matrix].rank_of_product(span)
     }
 
-    fn finish(&self, node: &Node, at @ [matrix, _]: [usize; 2], tolerances: &[f64], kept: &mut Kept) -> Ran {
+    fn finish(
+        &self,
+        node: &Node,
+        at @ [matrix, span]: [usize; 2],
+        tolerances: &[f64],
+        kept: &mut Kept,
+    ) -> Ran {
         let (matrix, chain) = (&self.0[matrix], self.chain(at));
         let (operators, vectors, width) =
             (matrix.operators(tolerances), kept.vectors(matrix, 1), matrix.widths()[1]);
+        let excerpt = operators[1].excerpts(span);
+        let plain = |numbers: Doubles| Packing { numbers: vec![numbers], ..Packing::default() };
         let of_source = |&source: &Source| match source {
-            _ if !chain.needs(&operators[1], source) => Default::default(),
-            Source::Packages(part) => {
-                let Package { contents, numbers } = vectors.package(part);
-                (Cow::from(&numbers[..contents.rows() * width]), contents.clone())
-            }
+            _ if !chain.needs(&operators[1], source) => Packing::default(),
+            Source::Packages(part) => excerpt(part, vectors.package(part)),
             Source::Probes(span) => {
                 let sites = (0..matrix.field.tree().run(span).len() as u32).collect_vec();
-                let mut rows = vec![0.0; sites.len() * width];
+                let mut rows = Doubles::zeros(sites.len() * width);
                 vectors.gather(span, &sites, &mut rows);
-                (rows.into(), Contents::default())
+                plain(rows)
             }
-            Source::Distant(union) => {
-                let numbers = &kept.distant((operators, 1), union)[..operators[1].distant_numbers(union)];
-                (numbers.into(), Contents::default())
-            }
+            Source::Distant(union) => plain(Doubles::copy_of(
+                &kept.distant((operators, 1), union)[..operators[1].distant_numbers(union)],
+            )),
             Source::Fine(_) | Source::Milestone(_) => unreachable!("it needs neither"),
         };
-        let (pieces, contents): (Vec<_>, Vec<_>) = chain.sources().as_ref().iter().map(of_source).unzip();
-        let places = pieces.iter().scan(0, |end, it| Some(std::mem::replace(end, *end + it.len())..*end));
-        carry(
-            node,
-            Summary::Bundle(places.zip(contents).collect()),
-            &pieces.iter().map(|it| &**it).collect_vec(),
-        )
+        let (mut listing, mut pieces, mut end) = (Vec::new(), Vec::new(), 0);
+        for Packing { contents, numbers } in chain.sources().as_ref().iter().map(of_source) {
+            let start = end;
+            end += numbers.iter().map(|piece| piece.len()).sum::<usize>();
+            listing.push((start..end, contents));
+            pieces.extend(numbers);
+        }
+        carry(node, Summary::Bundle(listing.into()), &pieces.iter().map(|it| &**it).collect_vec())
     }
 }
 
