@@ -2,6 +2,8 @@
 
 > The probes' far field as matrices on Chebyshev moments, mostly in single; why no design halves it.
 
+[Couplings have since been trimmed, and reach down to 1e-9](far-field-turns.md).
+
 **Problem.** On a gang the far field was a third of a later point, and half of one on the sphere. The aim was to halve it. **That is missed.**
 On a gang its tasks now take 1.1 to 1.2 times less, which is about 4% of a point. On a lone node with 30 probes no gain could be measured.
 

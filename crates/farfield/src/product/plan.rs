@@ -37,8 +37,8 @@ const WELL_APART: f64 = 0.7;
 /// To plan a block takes longer than is saved, if it costs less than this many of the least tables.
 const SELDOM_BEATEN: f64 = 3.3;
 /// The same on a surface, unless a part of the block might be dropped. A smaller cluster would need moments of its own, beside those of the
-/// cluster round it.
-const SELDOM_BEATEN_IF_DENSE: f64 = 12.0;
+/// cluster round it. The second is for few vectors.
+const SELDOM_BEATEN_IF_DENSE: [f64; 2] = [12.0, 9.0];
 /// A table aims at this share of the tolerance. It uses all of that, and nodes about as much, since their orders are whole.
 const TABLE_SHARE: f64 = 0.4;
 /// The shares of a table's error that may come of interpolation, and of its arithmetic.
@@ -338,8 +338,11 @@ impl Planner<'_> {
             let reach = self.gap(clusters) + frames.map(longest).iter().sum::<f64>();
             !operator.is_centred() && operator.bound.largest(reach) <= self.entry_tolerance(clusters)
         };
-        let is_dense = self.tree.is_level() && !may_drop();
-        operator.least_cost(clusters) * if is_dense { SELDOM_BEATEN_IF_DENSE } else { SELDOM_BEATEN }
+        let factor = match self.tree.is_level() && !may_drop() {
+            true => SELDOM_BEATEN_IF_DENSE[usize::from(operator.width <= FEW)],
+            false => SELDOM_BEATEN,
+        };
+        factor * operator.least_cost(clusters)
     }
 
     /// Cuts the larger of the clusters that may be cut.
