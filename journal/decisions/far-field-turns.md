@@ -3,7 +3,7 @@
 > The sphere's fine blocks through the difference of the longitudes; fewer small pairs; trimmed tables; smaller bundles; why the far field did not halve.
 
 **Problem.** The far field is a third of a later point's tasks on a gang, and half on the sphere. The aim was to halve it. **That is missed.**
-@@SUMMARY
+On the modelled gang its tasks take about 1.1 times less in the plane, 1.3 times on `strong`, and 1.2 times on the sphere. That is 3 to 11% of a point's tasks.
 
 ## Where the time went
 

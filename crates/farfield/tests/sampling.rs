@@ -6,7 +6,8 @@ mod common;
 use std::sync::Arc;
 
 use covariance::{Covariance, Model, Precise, Sample, Sampler, Sampling};
-use farfield::{Errors, Operator, Watched};
+use farfield::{Errors, Operator, Outline, Tree, Watched};
+use geometry::Sites;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -76,4 +77,39 @@ fn on_every_layout() {
         let found = measure(1e-100, planted, 2).1.sum - all.sum;
         assert!((found / expected - 1.0).abs() < 1e-3, "{layout}: {found:e} for {expected:e}");
     }
+}
+
+/// Two towns of two regions each. Their unions are so far apart that they make one block with turns.
+#[test]
+fn in_a_block_whose_entries_are_never_formed() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let site =
+        |nth: usize| [f64::from(nth >= 100) * 25.0 + rng.random::<f64>(), 40.0 + 2.0 * rng.random::<f64>()];
+    let sites = Arc::new(Sites::from_lon_lat((0..200).map(site)));
+    let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 200, 50)));
+    let (model, x) =
+        (Model::matern(0.9, 5e3, 1.3, 0.05), Vec::from_iter((0..200).map(|_| rng.random::<f64>())));
+    let (covariance, precise) = (Arc::new(Covariance::new(&model)), Arc::new(Precise::new(&model).unwrap()));
+    let measure = |planted: f64| {
+        let sampling = Sampling { quantum: 1e-100, combination: vec![1.0] };
+        let sampler = Sampler { precise: precise.clone(), sampling, seed: [1; 32] };
+        let operator =
+            Operator::new(tree.clone(), covariance.clone(), 1e-9, 1).unwrap().sampled(Some(sampler));
+        let plant = |watched, numbers: &mut [f64]| {
+            if matches!(watched, Watched::Entries) {
+                numbers.iter_mut().for_each(|entry| *entry -= planted);
+            }
+        };
+        let mut all = Errors::default();
+        common::multiply_watched((&tree, &operator), &x, 2, &plant)
+            .1
+            .iter()
+            .for_each(|errors| all.add(errors));
+        assert!(all.magnified > 0.0, "nothing was interpolated");
+        all.sample.unwrap().1.sum
+    };
+    // An entry that was compared with a wrong node would seem to be off by the most that it can be, whatever is planted.
+    let planted = f64::EPSILON / 2.0;
+    let (found, expected) = (measure(planted) - measure(0.0), planted * x.iter().sum::<f64>().powi(2));
+    assert!((found / expected - 1.0).abs() < 1e-3, "{found:e} for {expected:e}");
 }

@@ -1,6 +1,6 @@
 //! Fine products that an idle node may borrow (`journal/decisions/lent-products.md`).
 //!
-//! The fine operator is a quarter of the far field's time, and half of it on the sphere, but it has few vectors. So all that it reads
+//! The fine operator is about a third of the far field's time, but it has few vectors. So all that it reads
 //! for one span fits in a small tile, the span's *bundle*. From that alone any node makes the very bits that the owner would.
 
 use std::collections::BTreeMap;

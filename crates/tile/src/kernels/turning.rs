@@ -93,6 +93,7 @@ impl<const IS_PRECISE: bool, const IS_MIRRORED: bool> Turning<'_, IS_PRECISE, IS
     /// # Safety
     /// The CPU has the features of `W`, and the arrays have their [`OVERRUN`].
     #[inline(always)]
+    #[expect(clippy::needless_range_loop, reason = "an index has a place in four arrays")]
     unsafe fn fold<W: Complexes>(&self, [first, count]: [usize; 2], Aligned(folded): &mut Folded) {
         let Self { from, order, lines, .. } = *self;
         // SAFETY: as the caller vouches. An index has room for two numbers from each of `FOLDED` lines.
