@@ -3,7 +3,18 @@
 > The sphere's fine blocks through the difference of the longitudes; fewer small pairs; trimmed tables; smaller bundles; why the far field did not halve.
 
 **Problem.** The far field is a third of a later point's tasks on a gang, and half on the sphere. The aim was to halve it. **That is missed.**
-On the modelled gang its tasks take about 1.1 times less in the plane, 1.3 times on `strong`, and 1.2 times on the sphere. That is 3 to 11% of a point's tasks.
+These say how many times less the modelled gang took than at 252daf64, for 204,800 sites on ten nodes. The two programs ran at once on one core. Each run has an anchor and two later points from the end of another path,
+and the third has AVX2. All answers agree to 0.14 of their two bounds.
+
+| | The far field: later points | the anchor | All tasks of the later points | Their bytes |
+|---|---|---|---|---|
+| `cities` | 1.09, 1.09, 1.06 | 1.10, 1.07, 1.08 | 1.03, 1.03, 1.02 | 1.05, 1.03, 1.01 |
+| `medium` | 1.12, 1.15, 1.13 | 1.12, 1.13, 1.12 | 1.03, 1.04, 1.04 | 1.06, 1.05, 1.07 |
+| rings, one run | 1.16 | 1.13 | 1.03 | 1.04 |
+| `strong` | 1.28, 1.22, 1.37 | 1.43, 1.32, 1.34 | 1.05, 1.06, 1.06 | 1.04, 1.04, 1.10 |
+| the sphere | 1.22, 1.20, 1.24 | 1.28, 1.34, 1.28 | 1.11, 1.09, 1.10 | **0.98, 0.98, 0.96** |
+
+On a lone node with 24,000 sites, the far field of a plane took 1.1 times less, and that of a slab 1.02. Where the range is so short that nearly all blocks are dropped, the rough operator takes up to 2% more.
 
 ## Where the time went
 
@@ -28,7 +39,7 @@ Each cell has three runs, on three parts of 49,152 sites that nothing was tuned 
 | **Turns** (Lemma 14(f)). Between two circles of latitude the covariance depends only on the difference of the longitudes. A block of 130,000 entries between nodes takes 9,500 values and two matrix products. | the sphere's fine operator | 1.35, 1.21, 1.27; with AVX2 1.27, 1.27, 1.33 |
 | **Fewer small pairs.** A block that costs under twelve of the least tables is neither cut nor interpolated, or under nine with few vectors. It was 3.3, and still is where a part might be dropped. | `medium`, rough | 1.10, 1.08, 1.07 |
 | | `cities`, rough and fine | 1.06, 1.07, 1.08 and 1.07, 1.04, 1.04 |
-| | `medium`, fine, while it also had twelve | 1.04, 1.06, **0.94** |
+| | `medium`, fine, while it also had twelve. Nine was timed only in the gang. | 1.04, 1.06, **0.94** |
 | and with turns a separation of 0.48, and less caution for large clusters | the sphere's fine operator | 1.17, 1.23, 1.22 |
 | and **couplings down to a tolerance of 1e-9,** where they stopped at 5e-9 | `strong`, 48 vectors | 1.24, 1.18, 1.08 |
 | **A coupling's table is trimmed first,** and packed Chebyshev moments skip a prediction that was always zero | `medium` and `strong`, rough | 1.02, 1.06, 1.04 and 1.06, 1.03, 1.04 |
@@ -39,7 +50,7 @@ Each cell has three runs, on three parts of 49,152 sites that nothing was tuned 
 - *Wrong guess,* in [couplings](couplings.md#not-built): that Lemma 24 could not sample a block with turns. A drawn entry is interpolated in double-double. The worst case of the rounding grew by only 1.3 times, since the turns' chords are as good as those between sites.
   The derivatives' fine operator has turns too. On the sphere it took 1.4 times less, in one run.
 - A coefficient that is dropped from the table is charged its own size. Its entries in the coupling were charged several times that, so more of them were kept. **The true error is two to four times larger** under the same bound, and the witness charges it.
-  The fine operator's term, which has the witness, moved by under 0.01 tolerances. On `strong` it fell from 0.09 to 0.03, since convolutions err more still.
+  The fine operator's term, which has the witness, rose by up to 0.011 tolerances on `medium`. On `strong` it fell from 0.09 to 0.044, since convolutions err more still.
 - *Wrong guess,* in [lent products](lent-products.md#not-built): that finding out what a span reads would take the owner as long as it saves. Its plan is there already.
 
 ## What lost
