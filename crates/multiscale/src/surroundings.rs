@@ -1,0 +1,119 @@
+//! The *patch* of sites from which a block's [kriging weights](crate::influence) come.
+//!
+//! Its edge shows in the weights, so it must be wide. But the sites further out act only through the field's smooth part, and a few of
+//! them together do so much as one with less noise would. So on a surface only the nearest sites are taken one by one. That takes an eighth of
+//! the flops for the same weights (`journal/decisions/thinned-patches.md`).
+
+use geometry::{Bounds, Level, SIBLINGS};
+use itertools::Itertools;
+use problem::Ordered;
+use tile::PANEL;
+
+use crate::influence::sites_under;
+
+/// The most sites in a group of one of the nearer cells. In the other cells all are one group.
+const SMALL_GROUP: usize = 5;
+
+/// How much a patch has besides its block.
+#[derive(Clone, Copy)]
+pub(super) struct Width {
+    /// The sites that are taken one by one.
+    pub singles: usize,
+    /// The cells whose other sites are taken in [small groups](SMALL_GROUP).
+    pub nearer: usize,
+    /// Those, and the cells that are taken as a whole.
+    pub cells: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Patch {
+    /// One of each group, then those that stand for themselves, and last the block's own.
+    pub sites: Vec<u32>,
+    /// For each group, its noise as a share of that of the site that stands for it.
+    pub shares: Vec<f64>,
+    /// How many sites all those stand for.
+    pub covered: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Site {
+    number: usize,
+    place: [f64; 3],
+    /// From the block's box.
+    squared_gap: f64,
+}
+
+impl Patch {
+    /// That of a block of the `finest` level. Each site has a `place`, and a variance of its `noise`.
+    pub fn new(
+        (order, finest): (&Ordered, &Level),
+        block: usize,
+        width: Width,
+        place: impl Fn(usize) -> [f64; 3],
+        noise: impl Fn(usize) -> f64,
+    ) -> Self {
+        let own = sites_under(order, 1, block);
+        let bounds = Bounds::of(own.clone().map(&place));
+        let site = |number| {
+            let place = place(number);
+            Site { number, place, squared_gap: bounds.squared_gap(&Bounds::of([place].into_iter())) }
+        };
+        let of_cell = |&cell: &usize| {
+            let sites = sites_under(order, 0, cell).map(site).collect_vec();
+            (sites.iter().map(|it| it.squared_gap).sum::<f64>() / sites.len() as f64, sites)
+        };
+        let count = (3 * width.cells / 2).max(2 * (width.singles / PANEL + SIBLINGS));
+        let mut cells = cells_round(finest, block, count)[SIBLINGS..].iter().map(of_cell).collect_vec();
+        cells.sort_by(|a, b| a.0.total_cmp(&b.0));
+
+        // A gap is not negative, so its bits are in its order.
+        let rank = |site: &Site| (site.squared_gap.to_bits(), site.number);
+        let mut ranks = cells.iter().flat_map(|(_, sites)| sites).map(rank).collect_vec();
+        let beyond = (ranks.len() > width.singles).then(|| *ranks.select_nth_unstable(width.singles).1);
+        let (mut patch, mut singles) = (Self::default(), Vec::new());
+        for (nth, (_, mut sites)) in cells.into_iter().enumerate().rev() {
+            let nearest = sites.extract_if(.., |it| beyond.is_none_or(|beyond| rank(it) < beyond));
+            singles.extend(nearest.map(|it| it.number));
+            if nth < width.cells && !sites.is_empty() {
+                patch.add_groups(&mut sites, if nth < width.nearer { SMALL_GROUP } else { PANEL }, &noise);
+            }
+        }
+        patch.covered += singles.len() + own.len();
+        patch.sites.extend(singles.into_iter().chain(own).map(|site| site as u32));
+        patch
+    }
+
+    /// Halves some `sites` until each group has at `most` so many. The one in the middle of a group stands for it.
+    fn add_groups(&mut self, sites: &mut [Site], most: usize, noise: &impl Fn(usize) -> f64) {
+        if sites.len() > most {
+            let sides = Bounds::of(sites.iter().map(|it| it.place)).sides();
+            let widest = sides.into_iter().position_max_by(f64::total_cmp).expect("there are axes");
+            sites.sort_by(|a, b| a.place[widest].total_cmp(&b.place[widest]));
+            let halves: [_; 2] = sites.split_at_mut(sites.len() / 2).into();
+            return halves.into_iter().for_each(|half| self.add_groups(half, most, noise));
+        }
+        let mean =
+            [0, 1, 2].map(|axis| sites.iter().map(|it| it.place[axis]).sum::<f64>() / sites.len() as f64);
+        let offset = |site: &Site| site.place.iter().zip(mean).map(|(a, b)| (a - b) * (a - b)).sum::<f64>();
+        let middle = sites[sites.iter().map(offset).position_min_by(f64::total_cmp).expect("it has a site")];
+        let own = noise(middle.number);
+        let weight = |site: &Site| if own > 0.0 { own / noise(site.number) } else { 1.0 };
+        self.sites.push(middle.number as u32);
+        self.shares.push(sites.iter().map(weight).sum::<f64>().recip());
+        self.covered += sites.len();
+    }
+}
+
+/// A block's cells, and then their neighbours and so on, until there are about so many in all.
+fn cells_round(finest: &Level, block: usize, count: usize) -> Vec<usize> {
+    let (mut cells, mut nth) = (Vec::from_iter(block * SIBLINGS..(block + 1) * SIBLINGS), 0);
+    while nth < cells.len() && cells.len() < count {
+        for cell in finest.neighbours(cells[nth]..cells[nth] + 1) {
+            if !cells.contains(&(cell as usize)) {
+                cells.push(cell as usize);
+            }
+        }
+        nth += 1;
+    }
+    cells
+}
