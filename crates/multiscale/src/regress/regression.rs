@@ -164,7 +164,7 @@ impl<'a> Regressor<'a> {
             let squares = weights[variable..].iter().step_by(variables).map(|lanes| tile::dot(lanes, lanes));
             2.0 * squares.sum::<f64>() * self.bordered.pivot(variable)
         };
-        (nth * QUAD..(nth + 1) * QUAD).map(loss).sum()
+        self.nearby.weight_of_loss(self.members[nth]) * (nth * QUAD..(nth + 1) * QUAD).map(loss).sum::<f64>()
     }
 
     /// The same from the latest sketch.
