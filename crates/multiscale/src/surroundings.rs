@@ -1,7 +1,7 @@
 //! The *patch* of sites from which a block's [kriging weights](crate::influence) come.
 //!
 //! Its edge shows in the weights, so it must be wide. But the sites further out act only through the field's smooth part, and a few of
-//! them together do so much as one with less noise would. So on a surface only the nearest sites are taken one by one. That takes an eighth of
+//! them together do so much as one with less noise would. So on a surface only the nearest sites are taken one by one. That takes a sixth of
 //! the flops for the same weights (`journal/decisions/thinned-patches.md`).
 
 use geometry::{Bounds, Level, SIBLINGS};
@@ -116,4 +116,41 @@ fn cells_round(finest: &Level, block: usize, count: usize) -> Vec<usize> {
         nth += 1;
     }
     cells
+}
+
+#[cfg(test)]
+mod tests {
+    use geometry::Dataset;
+    use problem::Problem;
+
+    use super::*;
+
+    /// The patch of a block on a square grid, whose sites have this `noise`.
+    fn on_a_grid(side: usize, width: Width, noise: f64) -> Patch {
+        let row = |site: usize| format!("{},{},1\n", site % side, site / side);
+        let csv = format!("x,y,value\n{}", String::from_iter((0..side * side).map(row)));
+        let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
+        let geometry::Hierarchy { rows, sites, levels } =
+            geometry::Hierarchy::new(problem.dataset().sites(), 1);
+        let (order, finest) = (Ordered { rows: rows.into(), sites }, Level::new(levels[0].clone(), -1.0));
+        Patch::new((&order, &finest), 1, width, |site| order.sites.charted(site), |_| noise)
+    }
+
+    #[test]
+    fn the_groups_of_a_patch_have_the_precision_of_all_their_sites() {
+        for noise in [0.0, 0.3] {
+            let patch = on_a_grid(64, Width { singles: 96, nearer: 24, cells: 64 }, noise);
+            assert_eq!((patch.covered, patch.sites.len() - patch.shares.len()), (64 + 64 * PANEL, 64 + 96));
+            let in_groups: f64 = patch.shares.iter().map(|share| share.recip()).sum();
+            assert!((in_groups - (64 * PANEL - 96) as f64).abs() < 1e-9);
+            assert!(patch.sites.len() < 300 && patch.sites.iter().all_unique());
+            assert!(patch.sites.ends_with(&Vec::from_iter(64..128)));
+        }
+    }
+
+    #[test]
+    fn a_patch_that_is_wider_than_the_data_has_each_site_once() {
+        let patch = on_a_grid(11, Width { singles: 96, nearer: 24, cells: 64 }, 0.3);
+        assert_eq!(Vec::from_iter(patch.sites.into_iter().sorted()), Vec::from_iter(0..121));
+    }
 }

@@ -156,7 +156,7 @@ impl<'a> Regressor<'a> {
         OfBlock::new(others.map(|(nth, &quad)| (quad, self.loss(&regression.weights, nth) / budget)))
     }
 
-    /// About what `|F|^2` would gain without the `nth` member, given the latest `weights`.
+    /// About what `|F|^2` would gain without the `nth` member, given the latest `weights`, times [how much that counts](Nearby::weight_of_loss).
     pub(super) fn loss(&self, weights: &[Square], nth: usize) -> f64 {
         let (weights, variables) = (weights.as_flattened(), self.members.len() * QUAD);
         // Without a variable, the targets' residuals would gain its weights times its own residual.
