@@ -38,15 +38,9 @@ impl State {
         self.has_format_24 = true;
     }
 
-    pub(super) fn adopt_format_25(&mut self) {
-        self.adopt_format_24();
-        self.has_format_25 = true;
-    }
-
     /// The latest format whose rules are in force. No member is of an earlier one.
     pub fn format(&self) -> u32 {
         let adopted = [
-            (25, self.has_format_25),
             (24, self.has_format_24),
             (23, self.has_format_23),
             (22, self.has_format_22),

@@ -135,8 +135,6 @@ pub enum Command {
     AdoptFormat23,
     /// Likewise for format 24.
     AdoptFormat24,
-    /// Likewise for format 25.
-    AdoptFormat25,
 }
 
 impl Command {

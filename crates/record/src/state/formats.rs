@@ -19,7 +19,6 @@ impl Command {
             22 => Self::AdoptFormat22,
             23 => Self::AdoptFormat23,
             24 => Self::AdoptFormat24,
-            25 => Self::AdoptFormat25,
             _ => return None,
         })
     }
@@ -29,7 +28,6 @@ impl Command {
     pub fn least_format(&self) -> u32 {
         match self {
             Self::Client { order, .. } | Self::Bearer { order, .. } => order.least_format(),
-            Self::AdoptFormat25 => 25,
             Self::AdoptFormat24 => 24,
             Self::AdoptFormat23 => 23,
             Self::AdoptFormat22 | Self::SkipIds(_) => 22,
