@@ -1,0 +1,80 @@
+# Thinned patches, and errors that add up
+
+> Why `strong` costs twice the others; wider kriging weights for less; smooth predictors first; two bases on a node; a first point's budget; what else was tried along whole paths.
+
+**Problem.** On 42 machines a late point of `strong` took 87 core-seconds, and one of `medium` 47. An anchor took two to three times a late point.
+The terms are those of [lasting weights](lasting-weights.md) and [early points](early-points.md).
+
+**Why `strong` is dear.** Its log-likelihood is 0.004 a site at its peak, where that of `medium` is 0.09. So its tolerance is a twentieth, and nothing can change that.
+But the effective rank of its `F^2` was also a tenth of `medium`'s, which made its budget three times tighter again. That part could be removed.
+
+All figures are from `examples/gang` with `WALK`, on a machine that was loaded up to three times over. So trials were compared by counts, on 102,000 sites at the spacing of 800,000, once each.
+*Equal kflop* are the regressions' flops for each site, scaled to one value of `|F|^2` over the root of its rank, by the power 0.29.
+
+## Thinned patches
+
+A block's kriging weights came from its 448 nearest sites, at 12 µs a site. Now only the nearest 96 besides its own are taken one by one. Further out, one site stands for up to five, and then for its whole cell, with the precision of them all (`multiscale/src/surroundings.rs`).
+
+| An anchor, with weights that last | The factor's order | Sites covered | Rank | Equal kflop |
+|---|---|---|---|---|
+| `medium`, as before | 448 | 448 | 6,640 | 354 |
+| **thinned** | about 250 | 576 | 6,670 | 356 |
+| `strong`, whose blocks are mixed, as before | 448 | 448 | 2,240 | 928 |
+| thinned and wider | 274 | 1,088 | 4,230 | about 740 |
+| **and with the weights of all monomials up to the fourth degree** | 274 | 1,088 | 3,940 | **695** |
+
+Thinning itself changes nothing: 1,088 sites gave the same flops with an order of 274 as with one of 546. The weights take 4 to 5 µs a site.
+An unmixed block is best served by about 500 sites. With 1,088, `medium` took 6% more flops.
+
+## Smooth predictors first
+
+A kept list is cut by each predictor's loss of `|F|^2`. But the check charges `|F^2|`, and without its distant smooth variables every block errs in the same few directions.
+So on a surface with kriging weights, the loss of a smooth predictor counts twice and that of a detail half. If blocks are mixed the factor is three.
+
+| The same point with four times the anchor's budget | Factor | Rank | The probes' term | kflop |
+|---|---|---|---|---|
+| `strong` | 1 | 1,450 | 0.78 | 556 |
+| | 2 | 4,820 | 0.30 | 571 |
+| | **3** | 6,800 | 0.26 | 579 |
+| `medium` | 1 | 8,870 | 0.40 | 299 |
+| | **2** | 9,960 | 0.40 | 302 |
+| `cities`, with polynomials | **1** | 14,860 | 0.27 | 183 |
+| | 2 | 14,950 | 0.28 | 187 |
+
+With a factor of 2 the rank of `strong` still fell as its budget rose, so the tuning overshot, and one late point in eight took a second pass.
+
+## Two bases on a node
+
+A member of a gang keeps the basis of the fit's former anchor for ten attempts, if that takes at most 128 MiB. It is counted with the idle dataset, and is the first thing freed if an attempt nears the node's limit. A lone node keeps none.
+A return to that anchor took 13.0 core-seconds for 19.6 on `medium`, and 0.17 GB for 0.26. With polynomials it saves under a tenth of such a point. The bits are the same.
+
+## A first point's budget
+
+A first point's probes took 0.03 to 0.07 of the tolerance. We tried three times the budget at two points each of 18 drawn surfaces of 204,800 sites. All 18 points with a nugget of at least 0.005 of the variance passed, with at most 0.40 for those terms and the residual's.
+Of the 14 others that ended, five took a second pass. Two very smooth datasets gave no answer within 90 s, and were stopped. So the looser budget is for a plain Matérn with a hundredth, on 200,000 to two million sites.
+
+**On a path it lost.** The first point was 8 to 14% cheaper, but its lists had nothing to spare. The next points took 46 or 62 probes for 30, and each of two paths had a dear miss that it had not had, or a dearer one.
+So it holds only with a gradient, and for a tiny log-likelihood. That used to take 126 probes for about the same budget, and now takes 46.
+
+**After a long step** towards a log-likelihood of zero, such a field took 126 or 254 probes, and ended at 0.07 to 0.18 of the tolerance in all ten cases that we saw. The pilot's guess is then half the truth, and the caution comes on top. It now takes 62.
+
+## What it came to
+
+RESULTS
+
+## What lost
+
+| | |
+|---|---|
+| A fifth of the tolerance for the far field, for 0.07; and 0.16 for the expansions too | Within 2% on late points of `medium` and `cities`. The sphere, whose far field is twice as dear, gained 5%, and `strong` missed once. |
+| Aiming late points higher | They already end at 0.9 to 1.0 of the tolerance. The mean of 0.57 is that of the early ones. |
+| Thinned patches for plain weights | As good at their own point. But once they were made again, kept predictors left half the rank, and once a thirtieth. |
+| Another width of patch for the upper levels | 3 to 10% more flops, wider or narrower. |
+| Kriging weights for the sphere, with the new mixed patch | 455 kflop for 374. |
+| Mixing `medium`, likewise | 552 kflop for 423. |
+| Favouring smooth candidates in the search too | The same at later points, and a dearer anchor. |
+| A third of the budget for upper levels | On `strong` as good as smooth predictors first, but with a dearer anchor. `cities` took a sixth more flops. |
+
+*Wrong guess:* that weights which are made again spoil kept predictors because the pivots of a cell's rotation change places. With the pivots in a fixed order, 47% of `strong`'s blocks still searched.
+
+No point of four real Nelder-Mead paths came near a gradient that nobody asked for. That needs a step under 3e-4 in at most two parameters, and a simplex moves all four.
