@@ -4,12 +4,12 @@
 //! them together do so much as one with less noise would. So on a surface only the nearest sites are taken one by one. That takes a sixth of
 //! the flops for the same weights (`journal/decisions/thinned-patches.md`).
 
-use geometry::{Bounds, Level, SIBLINGS};
+use std::ops::Range;
+
+use geometry::{Bounds, Hierarchy, Level, SIBLINGS};
 use itertools::Itertools;
 use problem::Ordered;
 use tile::PANEL;
-
-use crate::influence::sites_under;
 
 /// The most sites in a group of one of the nearer cells. In the other cells all are one group.
 const SMALL_GROUP: usize = 5;
@@ -118,6 +118,13 @@ fn cells_round(finest: &Level, block: usize, count: usize) -> Vec<usize> {
     cells
 }
 
+/// The sites under a cell, without the padding.
+pub(super) fn sites_under(order: &Ordered, level: usize, cell: usize) -> Range<usize> {
+    let [start, end] =
+        [cell, cell + 1].map(|cell| order.rows.len().min(cell * Hierarchy::sites_in_cell(level)));
+    start..end
+}
+
 #[cfg(test)]
 mod tests {
     use geometry::Dataset;
@@ -130,8 +137,7 @@ mod tests {
         let row = |site: usize| format!("{},{},1\n", site % side, site / side);
         let csv = format!("x,y,value\n{}", String::from_iter((0..side * side).map(row)));
         let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
-        let geometry::Hierarchy { rows, sites, levels } =
-            geometry::Hierarchy::new(problem.dataset().sites(), 1);
+        let Hierarchy { rows, sites, levels } = Hierarchy::new(problem.dataset().sites(), 1);
         let (order, finest) = (Ordered { rows: rows.into(), sites }, Level::new(levels[0].clone(), -1.0));
         Patch::new((&order, &finest), 1, width, |site| order.sites.charted(site), |_| noise)
     }
