@@ -60,7 +60,24 @@ So it holds only with a gradient, and for a tiny log-likelihood. That used to ta
 
 ## What it came to
 
-RESULTS
+Against 252daf64, with 204,800 sites on ten modelled nodes, **once each.** The two programs shared one core, unless a row is starred. A starred row's times are good to only a fifth, but its counts are exact.
+Rows with a dagger are from before the factor of three and the 62 probes, which should not touch `medium` or `cities`. No answer was further from the other program's than 0.17 of their bounds.
+
+| | Points | Times fewer core-seconds | The first point alone | kflop | GB | Second passes |
+|---|---|---|---|---|---|---|
+| `strong`, a first point and late ones | 10 | **1.19** | 1.45 | 814, 552 | 3.8, 3.2 | 0, 0 |
+| the same on another path* | 9 | 1.22 | 1.53 | 827, 553 | 3.5, 2.9 | 0, 0 |
+| `strong`, early points* | 16 | 1.14 | 1.60 | 760, 743 | 6.9, 6.1 | 0, 0 |
+| `medium`, early points† | 24 | 1.02 | 1.05 | 447, 436 | 5.1, 5.4 | 0, **1** |
+| `medium`, a first point and late ones | 9 | 1.02 | 1.10 | 356, 359 | 1.8, 1.8 | 0, 0 |
+| rings, early points | 15 | 1.01 | 1.07 | 462, 472 | 3.3, 3.3 | 0, 0 |
+| `cities`, early points† | 14 | 1.00 | 0.99 | 298, 298 | 3.0, 3.0 | 0, 0 |
+| with gradients: `medium`†, `cities`†, `strong`† | 3 each | 1.07, 1.06, 1.13 | 1.12, 1.12, 1.21 | | | 0, 0 |
+
+Twelve drawn rough fields of 51,200 sites on one node gained from 1.00 to 1.09 over their first 9 to 12 points, with no more second passes. That too was before those two changes.
+On 42 machines an earlier state took 111.6 core-seconds for a mean point of `strong`, where 252daf64 would take about 124, scaled from other machines. For `medium` it was 69.4 against 71.1.
+
+**So `strong` gains a tenth or more, and the others next to nothing.** Its late points take a third fewer flops, but those are only a part of a point.
 
 ## What lost
 
@@ -71,7 +88,7 @@ RESULTS
 | Thinned patches for plain weights | As good at their own point. But once they were made again, kept predictors left half the rank, and once a thirtieth. |
 | Another width of patch for the upper levels | 3 to 10% more flops, wider or narrower. |
 | Kriging weights for the sphere, with the new mixed patch | 455 kflop for 374. |
-| Mixing `medium`, likewise | 552 kflop for 423. |
+| Mixing `medium`, likewise | 552 kflop for 423. At the budget of `strong`, the two are equal at twice its signal. |
 | Favouring smooth candidates in the search too | The same at later points, and a dearer anchor. |
 | A third of the budget for upper levels | On `strong` as good as smooth predictors first, but with a dearer anchor. `cities` took a sixth more flops. |
 
