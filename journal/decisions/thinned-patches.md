@@ -68,6 +68,7 @@ Rows with a dagger are from before the factor of three and the 62 probes, which 
 | `strong`, a first point and late ones | 10 | **1.19** | 1.45 | 814, 552 | 3.8, 3.2 | 0, 0 |
 | the same on another path* | 9 | 1.22 | 1.53 | 827, 553 | 3.5, 2.9 | 0, 0 |
 | `strong`, early points* | 16 | 1.14 | 1.60 | 760, 743 | 6.9, 6.1 | 0, 0 |
+| the same on another path, on which the weights were first tried* | 21 | 1.25 | 1.12 | 827, 599 | 8.8, 7.1 | 0, 0 |
 | `medium`, early points† | 24 | 1.02 | 1.05 | 447, 436 | 5.1, 5.4 | 0, **1** |
 | `medium`, a first point and late ones | 9 | 1.02 | 1.10 | 356, 359 | 1.8, 1.8 | 0, 0 |
 | rings, early points | 15 | 1.01 | 1.07 | 462, 472 | 3.3, 3.3 | 0, 0 |
