@@ -77,6 +77,8 @@ Rows with a dagger are from before the factor of three and the 62 probes, which 
 
 Twelve drawn rough fields of 51,200 sites on one node gained from 1.00 to 1.09 over their first 9 to 12 points, with no more second passes. That too was before those two changes.
 On 42 machines an earlier state took 111.6 core-seconds for a mean point of `strong`, where 252daf64 would take about 124, scaled from other machines. For `medium` it was 69.4 against 71.1.
+Three whole fits each, in turns on those machines, took 29.3 to 30.9 s for 32.5 to 36.0 on `strong`. **On `medium` they took 28.2 to 29.3 s for 24.6 to 27.6, which is not explained.** Two of its three first evaluations were the slower.
+On one node a first point with a gradient, on those 800,000 sites, passed at once at 0.27 of the tolerance, in 86 core-seconds for 99.
 
 **So `strong` gains a tenth or more, and the others next to nothing.** Its late points take a third fewer flops, but those are only a part of a point.
 
