@@ -6,8 +6,8 @@
 
 **Cause.** The parts' draws are independent. `sf` has its own `rbind`, which drops the marks that tell of that in a data frame.
 
-**Fix** (`clients/r/R/signatures.R`). The last byte of each of a row's first eight draws holds four bits of its evaluation's signature, and their complement. A region with two signatures is refused.
-That replaces the table of first draws that `rbind()` kept. The options that lost were reasoned out, and not built:
+**Fix** (`clients/r/R/signatures.R`). The last byte of each of a row's first eight draws holds four bits of its evaluation's signature, and then 0001. A region with two signatures is refused.
+`rbind()` also keeps its table of first draws. The options that lost were reasoned out, and not built:
 
 | Option | Why not |
 |---|---|
@@ -15,8 +15,11 @@ That replaces the table of first draws that `rbind()` kept. The options that los
 | A column that names the evaluation | `prediction[-(1:4)]` would take it for a draw, and choosing columns loses it |
 | A list of this session's predictions | It grows, and lacks those of workers, which is where parts come from |
 
+**Two faults of the first version** were found by the independent testing of the clients. It had dropped that table, so parts that were put in other units before `rbind()`, or saved by an earlier version, got half their error.
+And its bytes were four bits and their complement, which are the multiples of 15. A shift turns one into another, so a single prediction to which 1 had been added was refused.
+
 **Left.** Arithmetic on the draws, a CSV file or single precision wipes the signature. Such rows are refused only if the package's own `rbind()` has seen them joined. With under eight draws a signature is shorter: with one, a sixteenth of all pairs of parts share theirs.
 
 **Cost.** Eight draws move by under 6e-14 of their size.
 
-**Tests.** `tests/bugs/clients/r_halves_the_error_of_a_region_over_joined_sf_predictions.py` and `r_misjudges_regions_over_predictions_that_other_packages_have_joined.py`.
+**Tests.** `tests/bugs/clients/r_halves_the_error_of_a_region_over_joined_sf_predictions.py`, `r_misjudges_regions_of_draws_that_were_computed_with.py` and `r_misjudges_regions_over_predictions_that_other_packages_have_joined.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** They tell both. A region with rows of several evaluations is refused.
 
-**Cost.** A joined prediction held its first draw twice, until [the draws were signed](r-halves-the-error-of-a-region-over-joined-sf-predictions.md).
+**Cost.** A joined prediction holds its first draw twice.
 
 **Test.** `tests/bugs/clients/r_misjudges_regions_of_a_prediction_that_was_cut_or_joined.py`.

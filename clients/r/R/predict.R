@@ -79,6 +79,7 @@ predict.cholla <- function(object, newdata, interval = c("none", "confidence", "
   attr(prediction, "withholds_period_errors") <- attr(found, "withholds_period_errors")
   attr(prediction, "error_bound") <- attr(found, "error_bound")
   attr(prediction, "transform") <- model[["transform"]]
+  attr(prediction, "drawn_by") <- if (nsim > 0) sprintf("%d %a", draws$seed, sum(columns$draw1, na.rm = TRUE))
   with_warnings(prediction, warnings_of(object, cluster))
 }
 

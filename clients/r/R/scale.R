@@ -45,7 +45,7 @@ check_limit <- function(limit, rows = 1) {
 # What is `made` from a `prediction`, with the marks of that.
 marked_like <- function(made, prediction) {
   if (!is.data.frame(made) && !inherits(made, "SpatRaster")) return(made)
-  for (name in c("error_bound", "withholds_period_errors", "warnings", "transform", "joined_draws")) {
+  for (name in c("error_bound", "withholds_period_errors", "warnings", "transform", "drawn_by", "joined_draws")) {
     attr(made, name) <- attr(prediction, name, exact = TRUE)
   }
   attr(made, "scale") <- marked_scale(prediction)
@@ -69,9 +69,7 @@ cbind.cholla_marked <- function(..., deparse.level = 1) of_one_scale(cbind.data.
 
 #' @export
 rbind.cholla_marked <- function(..., deparse.level = 1) {
-  made <- of_one_scale(rbind.data.frame(...), list(...))
-  is_joined <- any(vapply(list(...), has_joined_draws, NA)) || varies_in_signature(signatures(made))
-  `attr<-`(made, "joined_draws", if (is_joined) TRUE)
+  with_joined_draws(of_one_scale(rbind.data.frame(...), list(...)), list(...))
 }
 # nolint end
 

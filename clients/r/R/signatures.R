@@ -4,8 +4,9 @@
 # See journal/bugs/r-halves-the-error-of-a-region-over-joined-sf-predictions.md for the options that lost.
 
 SIGNED_DRAWS <- paste0("draw", 1:8)
-# Each has four bits and their complement, so a byte that was computed anew seldom passes for one.
-SIGNS <- as.raw(16 * 0:15 + 15:0)
+# Each has four bits, and then 0001, so a byte that was computed anew seldom passes for one. Adding a round number only
+# shifts the bits, which leaves an even byte unless it is by four places or more.
+SIGNS <- as.raw(16 * 0:15 + 1)
 
 # A column for each number, with the least significant first.
 as_bytes <- function(numbers) matrix(writeBin(as.double(numbers), raw(), endian = "little"), 8)
@@ -38,14 +39,31 @@ is_chance <- function(found, draws) {
 
 varies_in_signature <- function(found) length(unique(stats::na.omit(found))) > 1
 
-# Whether rbind() has seen it made from several evaluations.
-has_joined_draws <- function(prediction) !is.null(attr(prediction, "joined_draws"))
+# Arithmetic wipes a signature, and an earlier version made none. So what rbind() has `made` from several `parts` also
+# knows each row's evaluation by its first draw, which stays with it wherever it is moved.
+with_joined_draws <- function(made, parts) {
+  of_part <- function(part) {
+    by <- attr(part, "drawn_by")
+    if (!is.null(by) && is.null(attr(part, "joined_draws"))) list(list(by = by, first = part[["draw1"]]))
+  }
+  joined <- c(unlist(lapply(parts, attr, "joined_draws"), FALSE), unlist(lapply(parts, of_part), FALSE))
+  `attr<-`(made, "joined_draws", if (length(unique(lapply(joined, `[[`, "by"))) > 1) joined)
+}
+
+# The evaluation of each row of a `table`, by what rbind() has noted of the parts that it `joined`. NA if unknown.
+evaluations_of <- function(table, joined) {
+  firsts <- lapply(joined, `[[`, "first")
+  rep(vapply(joined, `[[`, "", "by"), lengths(firsts))[match(table[["draw1"]], unlist(firsts))[seq_len(nrow(table))]]
+}
 
 # Refuses the `members` of regions if some region may have rows of a `prediction` from several evaluations.
 refuse_separate_draws <- function(prediction, table, members) {
   counts <- members$inside & members$weights > 0
-  is_apart <- function(own) varies_in_signature(own) || has_joined_draws(prediction) && anyNA(own)
-  if (any(tapply(signatures(table)[counts], members$regions[counts], is_apart))) {
+  in_any_region <- function(of_rows, holds) any(tapply(of_rows[counts], members$regions[counts], holds))
+  is_mixed <- function(own) anyNA(own) || any(own != own[1])
+  joined <- attr(prediction, "joined_draws")
+  is_noted <- !is.null(joined) && in_any_region(evaluations_of(table, joined), is_mixed)
+  if (is_noted || in_any_region(signatures(table), varies_in_signature)) {
     invalid(
       "a region has rows of several predictions, whose draws are independent; predict all its sites at once, ",
       "or use cholla_predict_regions()"
