@@ -26,6 +26,8 @@ with_spelling_of <- function(formulas, data, given, learnt = NULL) {
     places <- split(seq_along(labels), factor(labels, names(candidates)))
     others <- utils::head(which(!duplicated(labels) & !is.na(labels)), BYSTANDERS)
     used <- data[intersect(names(data), unlist(lapply(own, function(it) all.vars(it$call))))]
+    # An expression may fail unless the bystanders too are spelt as it expects.
+    used[[name]] <- relabelled(used[[name]], names(candidates), vapply(candidates, `[`, "", 1))
     choose <- function(label, spellings, rows) {
       choice_among(spellings, label, used[union(rows, others), , drop = FALSE], name, own)
     }
@@ -86,30 +88,46 @@ own_strings <- function(it) {
   unlist(Filter(is.character, all), use.names = FALSE)
 }
 
-# The one of a `label`'s `spellings` that the `expressions` know, judged on some `rows`.
+# The one of a `label`'s `spellings` that the `expressions` know, judged on some `rows`. Those have the first.
 choice_among <- function(spellings, label, rows, name, expressions) {
-  is_own <- as.character(rows[[name]]) == label
+  first <- spellings[1]
+  is_own <- as.character(rows[[name]]) == first
   values <- function(spelling) {
-    rows[[name]] <- relabelled(rows[[name]], label, spelling)
+    rows[[name]] <- relabelled(rows[[name]], first, spelling)
     lapply(expressions, function(it) own_cells(value_of(it$call, list(data = rows, env = it$env)), is_own))
   }
   of_stranger <- values(STRANGER)
-  if_known <- function(own, stranger, spelling) {
+  are_known <- function(found, spelling) {
     # An expression that hands a label on does not know it for that.
-    if (is.character(stranger)) stranger <- gsub(STRANGER, spelling, stranger, fixed = TRUE)
-    if (!are_equal(own, stranger)) own
+    handed_on <- function(it) if (is.character(it)) gsub(STRANGER, spelling, it, fixed = TRUE) else it
+    lengths(found) > 0 & !mapply(are_equal, found, lapply(of_stranger, handed_on))
   }
-  known <- sapply(spellings, function(it) Map(if_known, values(it), of_stranger, it), simplify = FALSE)
-  known <- Filter(function(it) any(lengths(it) > 0), known)
-  for (other in names(known)[-1]) {
-    for (expression in expressions[!mapply(are_equal, known[[1]], known[[other]])]) {
-      invalid(
-        '"', names(known)[1], '" and "', other, '" are one label of `', name, "` if the spelling is ignored, but `",
-        deparse1(expression$call), '` tells them apart; write them alike, or say reading = list(spelling = "keep")'
-      )
-    }
+  # The blank in startsWith(kind, "urban ") is there to leave out the label `urban`.
+  is_part <- function(spelling) {
+    if (spelling == trimws(spelling)) return(FALSE)
+    own <- values(spelling)
+    longer <- lapply(c(paste0(spelling, STRANGER), paste0(STRANGER, spelling)), values)
+    any(vapply(longer, function(it) any(are_known(own, spelling) & mapply(are_equal, own, it)), NA))
   }
-  c(names(known), spellings)[1]
+  spellings <- Filter(function(it) it == label || !is_part(it), spellings)
+  found <- sapply(spellings, values, simplify = FALSE)
+  known <- Filter(any, Map(are_known, found, spellings))
+  if (!length(known)) return(spellings[1])
+  clashes <- function(spelling) {
+    differs <- function(other, is_known) is_known & !mapply(are_equal, found[[spelling]], found[[other]])
+    Filter(any, Map(differs, names(known), known))
+  }
+  best <- Find(function(it) !length(clashes(it)), names(known))
+  if (is.null(best)) {
+    apart <- clashes(names(known)[1])
+    invalid(
+      '"', names(known)[1], '" and "', names(apart)[1], '" are one label of `', name, "` if the spelling is ignored, ",
+      "but `", deparse1(expressions[apart[[1]]][[1]]$call), "` tells them apart; write them alike, or say ",
+      'reading = list(spelling = "keep")'
+    )
+  }
+  # Another spelling may change the order of levels and of nuggets.
+  if (all(mapply(are_equal, found[[best]], found[[label]]))) label else best
 }
 
 # What an expression has `found` for the rows of one label, as a plain vector. A vector from outside the data may have

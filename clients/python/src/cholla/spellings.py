@@ -50,8 +50,11 @@ def chosen(
         trial, places = frame.assign(**{str(name): _like(column, labels)}), labels.groupby(labels.to_numpy()).indices
         others = np.flatnonzero(~labels.duplicated())[:BYSTANDERS]
         names = {label: spellings[0] for label, spellings in candidates.items()}
-        for label in _doubtful(trial, str(name), candidates, expressions):
-            some = trial.iloc[np.union1d(places[label], others)]
+        # An expression may fail unless the bystanders too are spelt as it expects.
+        preferred = frame.assign(**{str(name): _like(column, labels.map(names).fillna(labels))})
+        respelt = [label for label, spelling in names.items() if spelling != label]
+        for label in dict.fromkeys([*respelt, *_doubtful(trial, str(name), candidates, expressions)]):
+            some = preferred.iloc[np.union1d(places[label], others)]
             names[label] = _choice(some, str(name), label, candidates[label], expressions)
         frame = frame.assign(**{str(name): _like(column, labels.map(names).fillna(labels))})
     return frame
@@ -105,9 +108,9 @@ def _doubtful(
 def _choice(
     rows: pd.DataFrame, name: str, label: str, spellings: Sequence[str], expressions: Sequence[Expression]
 ) -> str:
-    """The one of a `label`'s `spellings` that the `expressions` know, judged on some `rows`."""
+    """The one of a `label`'s `spellings` that the `expressions` know, judged on some `rows`. Those have the first."""
     labels = rows[name].astype(object)
-    is_own = (labels == label).to_numpy()
+    is_own = (labels == spellings[0]).to_numpy()
 
     def values(spelling: str) -> list[Any]:
         respelt = rows.assign(**{name: _like(rows[name], labels.mask(is_own, spelling))})
@@ -116,23 +119,35 @@ def _choice(
             for it in expressions
         ]
 
-    of_stranger, known = values(STRANGER), {}
-    for spelling in spellings:
-        own = [
-            None if _is_as_stranger(*pair, spelling) else pair[0]
-            for pair in zip(values(spelling), of_stranger, strict=True)
-        ]
-        if any(it is not None for it in own):
-            known[spelling] = own
-    best = next(iter(known), spellings[0])
-    for other, own in known.items():
-        for expression, one, another in zip(expressions, known[best], own, strict=True):
-            if not _are_equal(one, another):
-                raise InvalidInput(
-                    f"{best!r} and {other!r} are one label of {name!r} if the spelling is ignored, but "
-                    f'{expression.text} tells them apart; write them alike, or say reading={{"spelling": "keep"}}'
-                )
-    return best
+    def known_among(found: Sequence[Any], spelling: str) -> list[int]:
+        pairs = enumerate(zip(found, of_stranger, strict=True))
+        return [nth for nth, pair in pairs if pair[0] is not None and not _is_as_stranger(*pair, spelling)]
+
+    def is_part(spelling: str) -> bool:
+        """The blank in `kind.str.startswith("urban ")` is there to leave out the label `urban`."""
+        if spelling in (label, spelling.strip()):
+            return False
+        own, longer = values(spelling), [values(spelling + STRANGER), values(STRANGER + spelling)]
+        return any(_are_equal(own[nth], it[nth]) for it in longer for nth in known_among(own, spelling))
+
+    def clashes(spelling: str) -> list[tuple[str, int]]:
+        own = found[spelling]
+        return [(other, nth) for other in known for nth in known[other] if not _are_equal(own[nth], found[other][nth])]
+
+    of_stranger = values(STRANGER)
+    found = {it: values(it) for it in spellings if not is_part(it)}
+    known = {spelling: places for spelling, own in found.items() if (places := known_among(own, spelling))}
+    if not known:
+        return next(iter(found))
+    for best in (it for it in known if not clashes(it)):
+        # Another spelling may change the order of levels and of nuggets.
+        return label if all(map(_are_equal, found[best], found[label])) else best
+    first = next(iter(known))
+    other, nth = clashes(first)[0]
+    raise InvalidInput(
+        f"{first!r} and {other!r} are one label of {name!r} if the spelling is ignored, but "
+        f'{expressions[nth].text} tells them apart; write them alike, or say reading={{"spelling": "keep"}}'
+    )
 
 
 def _is_as_stranger(own: Any, of_stranger: Any, spelling: str) -> bool:
