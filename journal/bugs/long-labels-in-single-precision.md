@@ -6,8 +6,15 @@
 
 **Cause.** A near miss was sought only among numbers of up to six digits, since Julian days share a single by right.
 
-**Fix** (`table/src/levels.rs`). Two fractions that round to one single are a near miss if each is that single or its shortest spelling, or if one is that single with over nine digits. Only widening gives those.
+**A first fix** took two fractions for a near miss if each was a single or its shortest spelling, or one was a single with over nine digits.
+The independent testing of the clients found that it missed whole ids above 2^24, 0.1 in single with 9 or 15 digits, and 51.1234567 as pandas writes its single.
 
-**Cost.** A new Julian day of 2460000.2 is refused beside a level of 2460000.25, until `spelling keep` says that they are two.
+**Fix** (`table/src/singles.rs`). The two must round to one single, and one must be that single to as many digits as it has. The odds against that by chance are the singles' spacing over the last digit's unit, and multiply over a column whose numbers all spell singles.
+Odds of a million suffice for one number, and of a thousand for a column. If the other number has no neighbour within eight singles, any odds suffice for labels, and three for levels. A short exact single, such as 2460000.25, gives none.
+The thresholds are chosen, not derived. Leaving each out of 200 consecutive ids, hours or tenths of a day refuses none.
 
-**Test.** `a_label_is_new_only_if_no_reading_makes_it_a_level`, beside the code.
+**Left.** One or two rounded labels among crowded levels look just like new ids, and pass for them. A label that is rounded onto another level is that level.
+
+**Cost.** A sound label that spells the single of a lone level, as 2460000.2 does beside 2460000.25, is refused until `spelling keep` says that they are two.
+
+**Tests.** `clients/labels_in_single_precision_lose_their_effects`, those beside the code, and `a_label_is_new_only_if_no_reading_makes_it_a_level`.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cells::labels::{key, skeleton, tidied};
 use crate::cells::moments::{self, Moment};
-use crate::{Dates, Interface, Options, Padded, Spelling};
+use crate::{Dates, Interface, Options, Padded, Spelling, singles};
 
 /// From here on, several whole numbers round to one double.
 pub(crate) const INEXACT: f64 = (1_u64 << 53) as f64;
@@ -119,35 +119,10 @@ impl Search {
         new.iter().map(|label| key(label).is_some_and(|it| keys.contains(&it))).collect()
     }
 
-    /// Whether each label and some level may be one fraction, of which single precision has rounded one. To round alike is
-    /// not enough, since Julian days do so by right.
+    /// Whether each label and some level may be one number, of which single precision has rounded one.
     fn in_single_precision(&self) -> Vec<bool> {
-        let fraction = |label: &str| label.parse::<f64>().ok().filter(|number| number.fract() != 0.0);
-        let single = |number: f64| (number as f32).to_bits();
-        let is_stored = |number: f64| f64::from(number as f32) == number;
-        // No other spelling of its single is shorter.
-        let is_short = |number: f64| (number as f32).to_string().parse() == Ok(number);
-        // A single never needs over nine digits, so one that has more was widened to a double.
-        let is_widened = |number: f64| is_stored(number) && format!("{number:.8e}").parse() != Ok(number);
-        let among = |levels: &dyn Fn(f64) -> bool| {
-            let (own, _) = self.all.split_at(self.levels);
-            HashSet::<u32>::from_iter(
-                own.iter().filter_map(|it| fraction(it)).filter(|&it| levels(it)).map(single),
-            )
-        };
-        let is_single = |number: f64| is_stored(number) || is_short(number);
-        let (all, singles, widened) = (among(&|_| true), among(&is_single), among(&is_widened));
-        let is_near = |number: f64| {
-            let rivals = if is_widened(number) {
-                &all
-            } else if is_single(number) {
-                &singles
-            } else {
-                &widened
-            };
-            rivals.contains(&single(number))
-        };
-        self.all[self.levels..].iter().map(|label| fraction(label).is_some_and(is_near)).collect()
+        let (levels, labels) = self.all.split_at(self.levels);
+        singles::near_levels(levels, labels)
     }
 
     /// For each order of day and month that is possible, the place of each label's moment.

@@ -25,6 +25,7 @@ mod options;
 mod part;
 mod reading;
 mod screen;
+mod singles;
 mod sites;
 mod source;
 mod spans;
