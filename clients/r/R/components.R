@@ -7,6 +7,8 @@ CELLS_A_PATCH <- (20 / 11)^2
 # A t variable with more degrees of freedom than this counts as normal in a sum, which is convolved in so many steps.
 AMPLE_DF <- 50
 SUM_STEPS <- 1024
+# Contrasts are judged apart if their degrees of freedom differ by this factor, with none in between.
+DF_GAP <- 2
 
 # Satterthwaite's, if a `share` of an error's variance has `df` degrees of freedom, and the rest has those `left`.
 blended <- function(share, df, left) 1 / (share^2 / df + (1 - share^2) / left)
@@ -27,11 +29,18 @@ components_df <- function(fit, others, left) {
     if (is_estimated(fit, "effect_variance")) levels_part(fit, spans, root),
     vapply(slopes, function(name) knots_part(fit, spans, design[, name]), double(2)),
     if (has_kinds) kinds_parts(fit, spans),
+    if (has_kinds) kinds_parts(fit, weighted_spans(fit, others, 1 / sqrt(with_fair_nuggets(fit)))),
     if (length(scale)) scale_part(fit, spans, scale),
     # A scale that is too small at a few rows also hides how much the term rests on them.
     if (length(scale)) scale_part(fit, weighted_spans(fit, others, root * row_scales(fit)), scale)
   )
   min(left, blended(parts[1, ], pmax(parts[2, ], 1), left))
+}
+
+# The rows' variances, with no nugget below the mean. One that is too small at a few rows, and it is often estimated as
+# zero there, hides how much a term rests on them.
+with_fair_nuggets <- function(fit) {
+  row_variances(fit) + pmax(mean(row_nuggets(fit)) - row_nuggets(fit), 0) * row_scales(fit)^2
 }
 
 estimated_scale <- function(fit) {
@@ -40,28 +49,46 @@ estimated_scale <- function(fit) {
 }
 
 # Those degrees of freedom are pooled over a term's contrasts. But if these rest on different kinds or ends of a scale,
-# Wald's `statistic` is a sum of ratios, and one variance that is too small is enough to inflate it. This is its tail.
-unpooled_tail <- function(fit, others, statistic) {
+# Wald's statistic is a sum of ratios, and one variance that is too small is enough to inflate it. This is its tail,
+# or 0 if all have ample degrees of freedom, since pooling them then does no harm.
+unpooled_tail <- function(fit, others) {
   scale <- estimated_scale(fit)
   has_kinds <- "nugget2" %in% names(fit$parameters)
   if (!length(scale) && !has_kinds || length(fit$coefficients) - ncol(others) < 2) return(0)
-  tail_with <- function(root) {
-    spans <- weighted_spans(fit, others, root)
-    loadings <- cbind(if (length(scale)) scale_loadings(fit, spans, scale), if (has_kinds) kinds_loadings(fit, spans))
-    square <- function(loading) crossprod(crossprod(spans$tested, loading * spans$tested))
-    if (!length(loadings) || !ncol(spans$tested)) return(0)
-    spread <- Reduce(`+`, lapply(asplit(loadings, 2), function(it) square(c(it))))
-    tail_of_sum(statistic, 1 / pmin(abs(eigen(spread, symmetric = TRUE, only.values = TRUE)$values), 1))
-  }
-  root <- 1 / sqrt(row_variances(fit))
-  max(tail_with(root), if (length(scale)) tail_with(root * row_scales(fit)))
+  variances <- row_variances(fit)
+  weighings <- unique(list(variances, variances / row_scales(fit)^2, with_fair_nuggets(fit)))
+  max(vapply(weighings, function(it) tail_by_contrast(fit, others, 1 / sqrt(it), scale, has_kinds), 0))
+}
+
+# The same with each row times its `root`.
+tail_by_contrast <- function(fit, others, root, scale, has_kinds) {
+  spans <- weighted_spans(fit, others, root)
+  loadings <- cbind(if (length(scale)) scale_loadings(fit, spans, scale), if (has_kinds) kinds_loadings(fit, spans))
+  square <- function(loading) crossprod(crossprod(spans$tested, loading * spans$tested))
+  if (!length(loadings) || !ncol(spans$tested)) return(0)
+  spread <- eigen(Reduce(`+`, lapply(asplit(loadings, 2), function(it) square(c(it)))), symmetric = TRUE)
+  dfs <- 1 / pmin(abs(rev(spread$values)), 1)
+  if (all(dfs > AMPLE_DF)) return(0)
+  # The best known contrasts come first, so that their share of the statistic owes nothing to the others.
+  contrasts <- crossprod(spans$tested %*% spread$vectors, root * stats::model.matrix(fit))
+  contrasts <- contrasts[rev(seq_along(dfs)), , drop = FALSE]
+  errors <- chol(contrasts %*% fit$vcov$mean %*% t(contrasts))
+  combined_tail(drop(backsolve(errors, contrasts %*% fit$coefficients, transpose = TRUE))^2, dfs)
+}
+
+# The p-value of the `squares` of independent t variables with falling degrees of freedom.
+# Those with about as many are added up, since they may be any mixture of each other. Each sum then counts as the
+# chi-square with its own tail, so that a heavy tail of one cannot hide a plain effect in another.
+combined_tail <- function(squares, dfs) {
+  group <- cumsum(c(TRUE, -diff(log(pmin(dfs, DF_GAP * AMPLE_DF))) > log(DF_GAP)))
+  tails <- mapply(tail_of_sum, rowsum(squares, group), split(dfs, group))
+  statistic <- sum(stats::qchisq(pmin(tails, 1), tabulate(group), lower.tail = FALSE))
+  stats::pchisq(statistic, length(dfs), lower.tail = FALSE)
 }
 
 # The chance that the squares of independent t variables with these degrees of freedom add up to more than `statistic`.
-# It is 0 if all have ample ones, since pooling them then does no harm.
 tail_of_sum <- function(statistic, dfs) {
   is_ample <- dfs > AMPLE_DF
-  if (all(is_ample)) return(0)
   ends <- seq(0, statistic, length.out = SUM_STEPS + 1)
   tail <- stats::pchisq(ends, sum(is_ample), lower.tail = FALSE)
   for (df in dfs[!is_ample]) {

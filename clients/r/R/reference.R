@@ -119,7 +119,7 @@ wald_tail <- function(fit, at, statistic, ...) {
   if (is_too_smooth(fit, at)) return(TOO_SMOOTH)
   others <- stats::model.matrix(fit)[, !at, drop = FALSE]
   tail <- tail_against(reference_of_test(fit, others, ...), statistic, sum(at), random_levels_tail(fit, others))
-  if (is.character(tail)) tail else max(tail, unpooled_tail(fit, others, statistic))
+  if (is.character(tail)) tail else max(tail, unpooled_tail(fit, others))
 }
 
 # For the interval of one coefficient, in its standard errors.
