@@ -35,8 +35,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   # A coordinate is a number in the formula too, even if it has leading zeros.
   for (name in intersect(located$added, named)) if (is.character(located$data[[name]])) located$data[[name]] <- unname(located$sites[, name])
   as_labelled <- function(data) with_dates_as_labels(data, uses, source$is_file, fitted[["learnt"]])
-  read <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
-  read <- with_spelling_of(c(formula, own_scale$terms, marks), read, located$data)
+  as_spelt <- as_labelled(read_data(as_labelled(located$data), uses, typed = typed_columns(uses, formula)))
+  read <- with_spelling_of(c(formula, own_scale$terms, marks), as_spelt, located$data)
   used <- read[intersect(names(uses), names(read))]
   formula <- with_meetings(formula)
   marks <- lapply(marks, with_meetings)
@@ -59,6 +59,8 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   }
   marks <- lapply(marks, with_saved_units, located$data)
   marked <- read_marks(marks, located$data)
+  with_kinds <- with_own_kinds(marks, located$data, read, as_spelt, given)
+  if (!identical(with_kinds, located$data)) marked["nugget_by"] <- read_marks(marks["nugget_by"], with_kinds)
   replicates <- rising_labels(marked[["replicate"]])
   dated <- has_dates(marked)
   zone <- zone_of(marked[["time"]])

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from typing import Any
 
 import pandas as pd
 from pandas.api.types import is_datetime64_any_dtype as _has_dates
@@ -30,6 +31,7 @@ class Marks:
         in_utc: Whether the data's moments are in UTC even without a time zone, as those of a file are.
         pollutant: As `nugget_by`, but its labels are in the order of their first rows, and new sites have one too.
         replicate_order: The order in which the replicates are numbered, if not that of their first rows.
+        own_kinds: Each label of `nugget_by` that a formula has respelt, with the spelling that it was read in.
     """
 
     time: str | None = None
@@ -40,6 +42,7 @@ class Marks:
     nugget_by: str | None = None
     pollutant: str | None = None
     replicate_order: Sequence[int] = ()
+    own_kinds: Sequence[tuple[str, str]] = ()
 
     def in_order(self, data: pd.DataFrame, reader: Reader) -> "Marks":
         """The same with the `data`'s replicates in rising order, in which a screening takes them."""
@@ -48,6 +51,17 @@ class Marks:
         labels = data[self.replicate].drop_duplicates()
         has_order = labels.dtype.kind in "biufM" or getattr(labels.dtype, "ordered", False)
         return replace(self, replicate_order=tuple(labels.array.argsort().tolist() if has_order else reader.order(labels.tolist())))
+
+    def with_own_kinds(self, as_read: pd.DataFrame, data: pd.DataFrame) -> "Marks":
+        """The same for `data` that formulas have respelt. Nuggets are numbered by their labels, so those stay `as_read`."""
+        if self.nugget_by is None or data[self.nugget_by].equals(as_read[self.nugget_by]):
+            return self
+        is_first = ~data[self.nugget_by].duplicated().to_numpy()
+        pairs = zip(data[self.nugget_by][is_first], as_read[self.nugget_by][is_first], strict=True)
+        return replace(self, own_kinds=tuple(it for it in pairs if it[0] != it[1]))
+
+    def _kinds(self, labels: "pd.Series[Any]") -> "pd.Series[Any]":
+        return labels.astype(object).map(dict(self.own_kinds)).fillna(labels.astype(object)) if self.own_kinds else labels
 
     def columns(self, *, of_new_sites: bool = False) -> dict[str, str]:
         """By role."""
@@ -67,7 +81,7 @@ class Marks:
         """The labels that have a nugget each, in rising order: numbers by value, and then text."""
         if self.pollutant is not None:
             return list(data[self.pollutant].unique())
-        labels = pd.Series([] if self.nugget_by is None else data[self.nugget_by].drop_duplicates().tolist(), dtype=object)
+        labels = pd.Series([] if self.nugget_by is None else self._kinds(data[self.nugget_by].drop_duplicates()).tolist(), dtype=object)
         keys = pd.DataFrame({"value": pd.to_numeric(labels, errors="coerce"), "text": labels.map(str)})
         return list(labels[keys.sort_values(["value", "text"]).index])
 
@@ -92,7 +106,7 @@ class Marks:
             elif role == "effects":
                 column = numbered(column, data[name])
             elif role in ("nugget_by", "pollutant"):
-                column = numbered(column, pd.Series(self.nugget_levels(data), dtype=object)) + 1
+                column = numbered(self._kinds(column), pd.Series(self.nugget_levels(data), dtype=object)) + 1
             elif role == "time" and _has_dates(column) != _has_dates(data[name]):
                 kind = "dates" if _has_dates(data[name]) else "numbers"
                 raise InvalidInput(f"the data has {kind} in {name!r}, so the new sites need {kind} too")
