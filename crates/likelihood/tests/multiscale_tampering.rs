@@ -510,7 +510,21 @@ fn so_is_a_flipped_bit_inside_the_far_field_or_beside_it() {
 /// Within a region a block is used both ways, so a fault in it leaves no asymmetry. Only the other operator shows it.
 #[test]
 fn so_is_a_panel_of_the_far_field_that_is_slightly_wrong_or_lost() {
-    let (victim, visits) = (far_field_victim(900), Rc::new(Cell::new(0)));
+    spoil_panels(&far_field_victim(900));
+}
+
+/// On the sphere the fine operator generates only a block's values at its turns.
+#[test]
+fn so_is_a_fault_in_a_block_with_turns() {
+    let model = Model::matern(1.0, 300.0, 0.5, 0.1);
+    let along_a_circle = |[x, y]: [f64; 2]| format!("{},{}", 170.0 * x, 50.0 + 0.01 * y);
+    let victim = Victim::new(reshaped(model, WITH_UNIONS, along_a_circle, "lon,lat"), far_field(model), 2);
+    spoil_panels(&victim);
+    flip_bits_inside_tasks(&victim, &[Place::Multiplied]);
+}
+
+fn spoil_panels(victim: &Victim) {
+    let visits = Rc::new(Cell::new(0));
     let count = visits.clone();
     assert!(
         !victim

@@ -651,6 +651,14 @@ fn cosine(lat: f64) -> f64 {
 mod tests {
     use super::*;
 
+    /// Gaps and sides on the sphere are taken from the circles.
+    #[test]
+    fn a_frame_that_fills_its_latitudes_has_their_circles() {
+        let frame = |south, north| Frame::of([[0.0, south, 0.0], [9.0, north, 0.0]].into_iter(), true);
+        assert_eq!(frame(70.2, 89.8).filling(&frame(70.0, 90.0), 0.95), frame(70.0, 90.0));
+        assert_eq!(frame(72.0, 89.8).filling(&frame(70.0, 90.0), 0.95), frame(72.0, 89.8));
+    }
+
     #[test]
     fn a_loosened_frame_does_not_share_the_rounding_of_places() {
         let scattered = |nth: usize| (nth as f64 * 0.618_033_988_7).fract().powi(3);

@@ -151,6 +151,7 @@ mod tests {
     use std::sync::Arc;
 
     use covariance::Model;
+    use geometry::Sites;
     use itertools::{Itertools, iproduct};
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
@@ -161,12 +162,34 @@ mod tests {
     use crate::tree::Id;
     use crate::{Operator, Outline, Tree, lebesgue, rank};
 
-    /// Lemma 14(f), against values in double-double at the nodes.
     #[test]
     fn the_entries_are_within_their_charge_and_are_those_that_are_multiplied() {
+        try_blocks(120, 60, |rng| draw(rng, true, false));
+    }
+
+    /// The first box touches a pole. Both may span up to a whole turn, and cross the date line.
+    #[test]
+    fn so_are_those_of_wide_boxes_near_a_pole() {
+        try_blocks(600, 60, |rng| {
+            let (size, pole) = (10f64.powf(rng.random_range(-4.0..1.2)), [-1.0, 1.0][rng.random_range(0..2)]);
+            let boxes = [0.0, rng.random_range(2.0..9.0)].map(|from: f64| {
+                let half = 180.0 * 10f64.powf(rng.random_range(-1.5..0.0));
+                (rng.random_range(90.0..270.0), half, from, rng.random_range(0.01..1.0))
+            });
+            let site = |((middle, half, from, height), _): ((f64, f64, f64, f64), usize)| {
+                let lon = middle + half * rng.random_range(-1.0..1.0);
+                let down = from + height * rng.random_range(-0.1..1.0_f64).max(0.0);
+                [(lon + 180.0).rem_euclid(360.0) - 180.0, pole * (90.0 - size * down)]
+            };
+            Sites::from_lon_lat(iproduct!(boxes, 0..SITES).map(site))
+        });
+    }
+
+    /// Lemma 14(f), against values in double-double at the nodes. At least the `fewest` of the cases must have turns.
+    fn try_blocks(cases: usize, fewest: usize, draw: impl Fn(&mut ChaCha8Rng) -> Sites) {
         let (mut rng, mut block, mut tried) = (ChaCha8Rng::seed_from_u64(1), Longitudes::default(), 0);
-        for case in 0..120 {
-            let sites = Arc::new(draw(&mut rng, true, false));
+        for case in 0..cases {
+            let sites = Arc::new(draw(&mut rng));
             let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 2 * SITES, SITES)));
             let mut power = |from: f64, to: f64| 10f64.powf(rng.random_range(from..to));
             let plain = Covariance::new(&Model::matern(
@@ -215,6 +238,25 @@ mod tests {
             }
             tried += 1;
         }
-        assert!(tried >= 60, "{tried}");
+        assert!(tried >= fewest, "{tried}");
+    }
+
+    /// The plan fills in the rounding of other blocks later.
+    #[test]
+    fn a_plan_keeps_the_charge_for_turns() {
+        let mut rng = ChaCha8Rng::seed_from_u64(2);
+        let site = |nth: usize| [f64::from(nth as u32) / 50.0, 40.0 + rng.random::<f64>()];
+        let sites = Arc::new(Sites::from_lon_lat((0..4_096).map(site)));
+        let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 4_096, 512)));
+        let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 2e3, 0.5, 0.1)));
+        let (operator, mut tried) = (Operator::new(tree.clone(), covariance, 1e-9, 1).unwrap(), 0);
+        for pair in (0..tree.parts()).flat_map(|part| operator.pairs(part)) {
+            let Some(turns) = pair.turns.map(usize::from) else { continue };
+            let planned = operator.planner().whole(pair.sides.map(|side| side.0));
+            assert!(pair.rounding >= (1.0 + lebesgue([turns, 1, 1])) * operator.accuracy.absolute);
+            assert_eq!(pair.rounding, planned.rounding);
+            tried += 1;
+        }
+        assert!(tried > 0);
     }
 }
