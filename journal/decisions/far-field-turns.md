@@ -47,7 +47,8 @@ Each cell has three runs, on three parts of 49,152 sites that nothing was tuned 
 | The cosine transform pairs its sums and differences in registers, and one vector's near products take two columns at a time | the sphere, rough; `medium`, fine | 1.06, 1.05, 1.05; 1.04, 1.05, 1.01 |
 | **A bundle has only the moments that its span reads** | a loan's bytes | about half |
 
-- *Wrong guess,* in [couplings](couplings.md#not-built): that Lemma 24 could not sample a block with turns. A drawn entry is interpolated in double-double. The worst case of the rounding grew by only 1.3 times, since the turns' chords are as good as those between sites.
+- *Wrong guess,* in [couplings](couplings.md#not-built): that Lemma 24 could not sample a block with turns. A drawn entry is interpolated in double-double. The worst case of the rounding of a *form* grew by only 1.3 times, since the turns' chords are as good as those between sites.
+  *Wrong guess:* that this was the whole cost. The bounds on a product's rounding grow 6.5 and 9 times, which [hurt smooth spheres with little noise](../bugs/turns-on-smooth-spheres.md). So turns are now taken only where that is negligible.
   The derivatives' fine operator has turns too. On the sphere it took 1.4 times less, in one run.
 - A coefficient that is dropped from the table is charged its own size. Its entries in the coupling were charged several times that, so more of them were kept. **The true error is two to four times larger** under the same bound, and the witness charges it.
   The fine operator's term, which has the witness, rose by up to 0.011 tolerances on `medium`. On `strong` it fell from 0.09 to 0.044, since convolutions err more still.

@@ -35,7 +35,7 @@ fn main() {
     for _ in 0..3 {
         let start = Instant::now();
         let operator = Operator::new(tree.clone(), covariance.clone(), tolerance, width).expect("a Matérn");
-        let operator = if width > 4 { operator.without_weights() } else { operator };
+        let operator = if width > 4 { operator.without_weights() } else { operator.with_turns() };
         (y, by_region) = common::multiply(&tree, &operator, &x, 1);
         fastest = fastest.min(start.elapsed().as_secs_f64());
     }

@@ -30,12 +30,13 @@ fn exact_matrix(precise: &Precise, covariance: &Covariance, sites: &Sites) -> Ve
 #[test]
 fn the_power_method_finds_no_error_beyond_its_charge() {
     let cases = [
-        ("raster", false, 1e-13),
-        ("stations", false, 1e-13),
-        ("offset", true, 1e-14),
-        ("pacific", true, 1e-9),
+        ("raster", false, 1e-13, false),
+        ("stations", false, 1e-13, false),
+        ("offset", true, 1e-14, false),
+        ("pacific", true, 1e-9, false),
+        ("pacific", true, 1e-9, true),
     ];
-    for (layout, is_centred, tolerance) in cases {
+    for (layout, is_centred, tolerance, has_turns) in cases {
         let mut rng = ChaCha8Rng::seed_from_u64(1);
         let (sites, tree) = common::tree_of(&common::layout(layout, SITES, &mut rng), 4);
         let model = Model::matern(0.9, if sites.degrees().is_some() { 2e4 } else { 2.0 }, 3.7, 0.0);
@@ -45,6 +46,7 @@ fn the_power_method_finds_no_error_beyond_its_charge() {
         // A sample of every entry is charged the least.
         let sampling = Sampling { quantum: 1e-100, combination: vec![1.0] };
         let fine = Operator::new(tree.clone(), covariance.clone(), tolerance, 1).unwrap();
+        let fine = if has_turns { fine.with_turns() } else { fine };
         let fine = fine.sampled(Some(Sampler { precise, sampling, seed: [0; 32] }));
         let rough = Operator::new(loosened.clone(), covariance, 16.0 * tolerance, 1).unwrap();
         let (mut x, mut shares) = (Vec::from_iter((0..SITES).map(|_| rng.random::<f64>() - 0.5)), Vec::new());

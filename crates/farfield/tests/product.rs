@@ -27,6 +27,7 @@ fn shares_of_the_bounds(seed: u64, sites: usize) -> [f64; 3] {
         if seed % 7 == 6 { (covariance.derivative(2), 1e-14) } else { (covariance, entry_error) };
     let (covariance, (sites, tree)) = (Arc::new(covariance), common::tree_of(&sites, regions));
     let operator = Operator::new(tree.clone(), covariance.clone(), tolerance, vectors).unwrap();
+    let operator = if seed.is_multiple_of(4) { operator } else { operator.with_turns() };
 
     let x = signs(sites.len() * vectors, &mut rng);
     let (y, by_region) = common::multiply(&tree, &operator, &x, rng.random_range(1..=regions));
@@ -101,12 +102,14 @@ fn the_bits_do_not_depend_on_the_gang_and_the_lower_half_gives_the_same_form() {
     {
         let (sites, tree) = common::tree_of(&common::layout(layout, 20_000, &mut rng), 23);
         let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.3 * unit, 0.5, 0.1)));
-        let operator = || Operator::new(tree.clone(), covariance.clone(), 1e-5, vectors).unwrap();
+        let operator =
+            || Operator::new(tree.clone(), covariance.clone(), 1e-5, vectors).unwrap().with_turns();
         let x = signs(sites.len() * vectors, &mut rng);
         let [one, three, many] = [1, 3, 23].map(|nodes| common::multiply(&tree, &operator(), &x, nodes).0);
         assert!(one == three && one == many, "{layout}");
         let whole = dot(&x, &one);
-        let operator = Operator::for_forms(tree.clone(), &[(covariance.clone(), 1e-5)], vectors).unwrap();
+        let operator =
+            Operator::for_forms(tree.clone(), &[(covariance.clone(), 1e-5)], vectors).unwrap().with_turns();
         let [one, three, many] = [1, 3, 23].map(|nodes| forms((&tree, &operator), &x, nodes).0.remove(0));
         assert!(one == three && one == many, "{layout}");
         let half = one.iter().step_by(vectors + 1).sum::<f64>() / 2.0;
@@ -141,7 +144,7 @@ fn excerpts_have_far_fewer_rows_and_give_the_same_bits() {
     {
         let (sites, tree) = common::tree_of(&common::layout(layout, 24_000, &mut rng), 20);
         let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 0.3 * unit, 0.5, 0.1)));
-        let operator = Operator::new(tree.clone(), covariance, 1e-8, vectors).unwrap();
+        let operator = Operator::new(tree.clone(), covariance, 1e-8, vectors).unwrap().with_turns();
         let x = signs(sites.len() * vectors, &mut rng);
         let rows = common::by_region((&tree, &operator), &x, 3, &|_, _| (), |region, vectors, distant| {
             let (excerpt, mut all, mut rows) = (operator.excerpts(region), HashMap::new(), [0; 2]);
@@ -320,7 +323,7 @@ fn the_forms_of_all_derivatives_are_within_their_errors() {
             [0, 1, 2, 3].map(|nth| (Arc::new(covariance.relative_derivative(nth)), shares[nth] * tolerance));
         let vectors = [1, 3, 8][seed as usize % 3];
         let (operator, x) = (
-            Operator::for_forms(tree.clone(), &derivatives, vectors).unwrap(),
+            Operator::for_forms(tree.clone(), &derivatives, vectors).unwrap().with_turns(),
             signs(sites.len() * vectors, &mut rng),
         );
         let (forms, errors) = forms((&tree, &operator), &x, 3);

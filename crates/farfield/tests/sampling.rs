@@ -31,8 +31,10 @@ fn on_every_layout() {
         let measure = |quantum: f64, planted: f64, nodes: usize| -> (f64, Sample) {
             let sampling = Sampling { quantum, combination: vec![1.0] };
             let sampler = Sampler { precise: precise.clone(), sampling, seed: [seed as u8; 32] };
-            let operator =
-                Operator::new(tree.clone(), covariance.clone(), 1e-3, 1).unwrap().sampled(Some(sampler));
+            let operator = Operator::new(tree.clone(), covariance.clone(), 1e-3, 1)
+                .unwrap()
+                .with_turns()
+                .sampled(Some(sampler));
             let plant = |watched, numbers: &mut [f64]| {
                 if matches!(watched, Watched::Entries) {
                     numbers.iter_mut().for_each(|entry| *entry -= planted);
@@ -65,7 +67,7 @@ fn on_every_layout() {
             let plant = |watched, numbers: &mut [f64]| {
                 numbers.iter_mut().for_each(|it| *it += f64::from(is_planted(watched)))
             };
-            let operator = Operator::new(tree.clone(), covariance.clone(), 1e-3, 1).unwrap();
+            let operator = Operator::new(tree.clone(), covariance.clone(), 1e-3, 1).unwrap().with_turns();
             tile::dot(&x, &common::multiply_watched((&tree, &operator), &x, 1, &plant).0)
         };
         let of_entries = form(|it| matches!(it, Watched::Entries)) - form(|_| false);
@@ -93,8 +95,10 @@ fn in_a_block_whose_entries_are_never_formed() {
     let measure = |planted: f64| {
         let sampling = Sampling { quantum: 1e-100, combination: vec![1.0] };
         let sampler = Sampler { precise: precise.clone(), sampling, seed: [1; 32] };
-        let operator =
-            Operator::new(tree.clone(), covariance.clone(), 1e-9, 1).unwrap().sampled(Some(sampler));
+        let operator = Operator::new(tree.clone(), covariance.clone(), 1e-9, 1)
+            .unwrap()
+            .with_turns()
+            .sampled(Some(sampler));
         let plant = |watched, numbers: &mut [f64]| {
             if matches!(watched, Watched::Entries) {
                 numbers.iter_mut().for_each(|entry| *entry -= planted);

@@ -6,14 +6,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use check::{Checked, Setting, Sums};
+use check::{Checked, Setting, Sums, TOLERANCE};
 use common::{Spy, Trial, attempt, evaluation, far_field, large_panel, multiscale, problem, with_weeks};
-use covariance::simulate::Case;
+use covariance::simulate::{Case, Layout, Simulation};
 use covariance::{Mean, Model, Transformation};
 use geometry::{Dataset, Marks};
 use likelihood::faults::{self, Place};
 use likelihood::graph::{Summary, Tile};
-use likelihood::{Attempt, Kernels, Method, Mode, Problem, Request, Verdict};
+use likelihood::{Attempt, Kernels, Method, Mode, Places, Problem, Request, Verdict};
 use ptg::{Node, Outcome};
 use serde_json::{Value, from_value, to_value};
 
@@ -261,4 +261,56 @@ fn a_fault_in_the_far_field_is_caught_or_bounded_where_its_witness_is_narrowed()
     };
     let stopped = Vec::from_iter((3..).zip([1e-7, 1e-6, 1e-5, 1e-3]).map(is_stopped));
     assert!(stopped.contains(&true) && stopped.contains(&false), "{stopped:?}");
+}
+
+fn on_the_sphere(model: Model, sites: usize) -> Problem {
+    let sample = Simulation { layout: Layout::Sphere, model, sites, seed: 1 }.draw().unwrap();
+    Problem::new(Dataset::from_csv(&sample.to_csv()).unwrap())
+}
+
+/// With turns, this term was 0.043 tolerances. Without, it is 0.012.
+#[test]
+fn a_smooth_sphere_with_little_noise_is_not_charged_for_turns() {
+    let model = Model::matern(1.0, 3_000.0, 1.5, 1e-5);
+    let request = Request { method: Some(Method::Multiscale), ..far_field(model) };
+    let (sums, setting) = measured(&on_the_sphere(model, 12_000), Attempt::first(request, 12_000));
+    let tolerance = 2.0 * TOLERANCE * Checked::new(&from_value(sums.clone()).unwrap(), &setting).loglik.abs();
+    let share = terms(&sums, &setting)["slack"] / tolerance;
+    assert!(share < 0.025, "{share}");
+}
+
+/// Counts the passes that take turns.
+#[derive(Clone, Default)]
+struct Turns(Rc<Cell<usize>>);
+
+impl Spy for Turns {
+    fn after(&self, _: Node, _: Tile, outcome: &mut Outcome<Kernels>) {
+        if let Outcome::Finished(Summary::Tolerances(choices), _) = outcome {
+            self.0.update(|count| count + usize::from(choices[2] > 0.0));
+        }
+    }
+}
+
+#[test]
+fn turns_are_taken_with_noise_but_not_for_a_map_a_weak_gradient_or_a_retry() {
+    let model = Model::matern(1.0, 1_200.0, 0.7, 0.1);
+    let (problem, turns) = (on_the_sphere(model, 3_000), Turns::default());
+    let run = |attempt| (Trial::on(2).run(&problem, attempt, turns.clone()).unwrap().0, turns.0.take());
+    let with_gradient = |model| Request { gradient: vec![0, 1, 2, 3], ..far_field(model) };
+    let requests = [
+        far_field(model),
+        with_gradient(model),
+        with_gradient(model.with("variance", 1e-3)),
+        far_field(model.with("nugget", 1e-3)),
+        Request { places: Places::LeftOut, ..far_field(model) },
+    ];
+    assert_eq!(requests.map(|request| run(multiscale(request, 2, 32)).1), [1, 1, 0, 0, 0]);
+    let miss = |doublings: i32| {
+        let (verdict, passes) =
+            run(multiscale(far_field(model), 2, 32).with_budget(1e-4 * 2_f64.powi(doublings)));
+        assert_eq!(passes, 1, "only the first pass takes turns");
+        if let Verdict::Again(retry) = verdict { Some(retry) } else { None }
+    };
+    let retry = (0..20).find_map(miss).expect("a wide budget should miss");
+    assert_eq!((retry.method(), run(retry).1), (Method::Multiscale, 0));
 }

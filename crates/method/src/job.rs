@@ -34,6 +34,8 @@ pub struct Job<'a> {
     pub maps: bool,
     /// How many earlier attempts by this method missed a tolerance, or lost a pivot.
     pub misses: usize,
+    /// Whether an earlier attempt had too wide a bound on its gradient.
+    pub missed_gradient: bool,
     /// The widest relative bound with which an earlier attempt by this method missed the tolerance, or zero.
     pub widest_miss: f64,
     /// What only tests choose.

@@ -199,7 +199,8 @@ mod tests {
                 0.1,
             ));
             let covariance = Arc::new(if case % 2 == 0 { plain.centred().unwrap() } else { plain });
-            let operator = Operator::new(tree.clone(), covariance.clone(), power(-14.0, -4.0), 2).unwrap();
+            let operator =
+                Operator::new(tree.clone(), covariance.clone(), power(-14.0, -4.0), 2).unwrap().with_turns();
             let pair = operator.planner().whole([0, 1].map(Id::of_part));
             let Some(turns) = pair.turns.map(usize::from) else { continue };
             let (frames, orders) =
@@ -249,7 +250,8 @@ mod tests {
         let sites = Arc::new(Sites::from_lon_lat((0..4_096).map(site)));
         let tree = Arc::new(Tree::new(sites.clone(), Outline::new(&sites, 4_096, 512)));
         let covariance = Arc::new(Covariance::new(&Model::matern(1.0, 2e3, 0.5, 0.1)));
-        let (operator, mut tried) = (Operator::new(tree.clone(), covariance, 1e-9, 1).unwrap(), 0);
+        let (operator, mut tried) =
+            (Operator::new(tree.clone(), covariance, 1e-9, 1).unwrap().with_turns(), 0);
         for pair in (0..tree.parts()).flat_map(|part| operator.pairs(part)) {
             let Some(turns) = pair.turns.map(usize::from) else { continue };
             let planned = operator.planner().whole(pair.sides.map(|side| side.0));

@@ -247,7 +247,7 @@ impl Planner<'_> {
     /// With nodes in both frames, and entries that are interpolated in the difference of their longitudes.
     fn by_turns(&self, clusters: [Id; 2]) -> Option<Pair> {
         let (operator, [a, b]) = (self.operator, self.frames(clusters));
-        if !operator.has_turns()
+        if !operator.has_turns
             || !self.are_apart(clusters)
             || a.half_of_longitudes() * b.half_of_longitudes() == 0.0
         {
@@ -366,7 +366,7 @@ impl Planner<'_> {
         let [a, b] = self.frames(clusters);
         let least = match self.operator {
             operator if operator.is_coupled => LEAST_IN_COUPLINGS,
-            operator if operator.has_turns() => LEAST_WITH_TURNS,
+            operator if operator.has_turns => LEAST_WITH_TURNS,
             _ => LEAST_SEPARATION,
         };
         a.separation(b) >= least * self.caution(clusters[0]).max(self.caution(clusters[1]))
@@ -376,7 +376,7 @@ impl Planner<'_> {
     fn caution(&self, cluster: Id) -> f64 {
         let large = match self.operator {
             Operator { is_coupled: true, .. } => LARGE_WITHOUT_POWERS,
-            operator if operator.has_turns() => LARGE_WITH_TURNS,
+            operator if operator.has_turns => LARGE_WITH_TURNS,
             Operator { width: ..=FEW, basis: Basis::Powers, .. } => LARGE_FOR_FEW,
             Operator { width: ..=FEW, .. } => LARGE_WITHOUT_POWERS,
             _ => LARGE,

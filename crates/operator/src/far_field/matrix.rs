@@ -7,7 +7,7 @@ use covariance::Covariance;
 use farfield::Operator;
 use graph::Stage;
 
-use super::tolerances::for_a_derivative;
+use super::tolerances::{CHOICES, for_a_derivative};
 use super::{FarField, Matrices};
 
 /// What is done for each matrix, in order.
@@ -81,7 +81,7 @@ impl Matrix {
 
     /// The sum of each vector and that of its squares, from the summary of the `Tolerances`.
     fn sums<'a>(&self, tolerances: &'a [f64]) -> &'a [[f64; 2]] {
-        &tolerances[2..].as_chunks().0[..self.vectors[0]]
+        &tolerances[CHOICES..].as_chunks().0[..self.vectors[0]]
     }
 
     /// What the sill adds to each vector's product at every site, from the summary of the `Tolerances`.
@@ -120,8 +120,10 @@ impl Matrix {
             };
             let [rough, fine] = [0, 1]
                 .map(|nth| operator(nth).expect("the far field is chosen only if every matrix has a bound"));
-            let (recombination, sampling) =
-                Recombination::from_numbers(&tolerances[2 + 2 * setup.vectors()..], setup.data_vectors());
+            let (recombination, sampling) = Recombination::from_numbers(
+                &tolerances[CHOICES + 2 * setup.vectors()..],
+                setup.data_vectors(),
+            );
             self.recombination.get_or_init(|| recombination);
             let sampling = sampling.split_first().filter(|_| self.index == 0);
             let sampler = sampling.and_then(|(&quantum, combination)| setup.sampler(quantum, combination));
@@ -129,6 +131,7 @@ impl Matrix {
             let sizes = Vec::from_iter(self.sums(tolerances).iter().map(size));
             let is_coupled = self.index == 0 && Operator::suits_couplings(&regions.tree, tolerances[0]);
             let rough = if is_coupled { rough.coupled() } else { rough.without_weights() };
+            let fine = if tolerances[2] > 0.0 { fine.with_turns() } else { fine };
             [rough.narrowed(&sizes), fine.sampled(sampler)]
         })
     }

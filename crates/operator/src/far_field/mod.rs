@@ -115,7 +115,7 @@ impl FarField {
     /// For the vectors of a second pass, whose terms no map reads. It is run when `|F|` is above its aim, and the rough
     /// operator's error counts in proportion to that.
     pub fn for_second_pass(self, setup: Arc<Setup>) -> Self {
-        let aim = Aim { squared_norm: 100.0 * self.aim.squared_norm, ..self.aim };
+        let aim = Aim { squared_norm: 100.0 * self.aim.squared_norm, is_retry: true, ..self.aim };
         let sources = self.sources.iter().map(|_| OnceLock::new()).collect();
         Self { setup, aim, keeps_terms: false, sources, ..self }
     }
