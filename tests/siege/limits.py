@@ -40,7 +40,8 @@ def memory_limit(pid, limit):
 def bytes_of_datasets(node):
     """What a node's datasets take of its disk, with the files that have no name but are still open."""
     folder, sizes = Path(node["data"], "datasets").resolve(), {}
-    paths = list(folder.glob("*"))
+    # A voter keeps its note of the history even when it has no dataset.
+    paths = [path for path in folder.glob("*") if path.name != "history.txt"]
     with contextlib.suppress(OSError):
         for descriptor in Path(f"/proc/{node['pid']}/fd").iterdir():
             with contextlib.suppress(OSError):
