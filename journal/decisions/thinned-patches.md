@@ -54,7 +54,7 @@ A first point's probes took 0.03 to 0.07 of the tolerance. We tried three times 
 Of the 14 others that ended, five took a second pass. Two very smooth datasets gave no answer within 90 s, and were stopped. So the looser budget is for a plain Matérn with a hundredth, on 200,000 to two million sites.
 
 **On a path it lost.** The first point was 8 to 14% cheaper, but its lists had nothing to spare. The next points took 46 or 62 probes for 30, and each of two paths had a dear miss that it had not had, or a dearer one.
-So it holds only with a gradient, and for a tiny log-likelihood. That used to take 126 probes for about the same budget, and now takes 46.
+So it holds only with a gradient. For a tiny log-likelihood it took 46 probes for 126, but that [was undone](../bugs/costs-of-the-thinned-patches.md). The first points of `strong` below were timed with it.
 
 **After a long step** towards a log-likelihood of zero, such a field took 126 or 254 probes, and ended at 0.07 to 0.18 of the tolerance in all ten cases that we saw. The pilot's guess is then half the truth, and the caution comes on top. It now takes 62.
 

@@ -13,6 +13,9 @@ use tile::PANEL;
 
 /// The most sites in a group of one of the nearer cells. In the other cells all are one group.
 const SMALL_GROUP: usize = 5;
+/// The site that stands for a group has at most this many times the least noise in it. The excess is subtracted from its variance,
+/// and a huge one would leave nothing of the field's.
+const MOST_NOISIER: f64 = 100.0;
 
 /// How much a patch has besides its block.
 #[derive(Clone, Copy)]
@@ -95,7 +98,9 @@ impl Patch {
         let mean =
             [0, 1, 2].map(|axis| sites.iter().map(|it| it.place[axis]).sum::<f64>() / sites.len() as f64);
         let offset = |site: &Site| site.place.iter().zip(mean).map(|(a, b)| (a - b) * (a - b)).sum::<f64>();
-        let middle = sites[sites.iter().map(offset).position_min_by(f64::total_cmp).expect("it has a site")];
+        let least = sites.iter().map(|it| noise(it.number)).fold(f64::INFINITY, f64::min);
+        let candidates = sites.iter().filter(|it| noise(it.number) <= MOST_NOISIER * least);
+        let middle = candidates.min_by(|a, b| offset(a).total_cmp(&offset(b))).expect("it has a site");
         let own = noise(middle.number);
         let weight = |site: &Site| if own > 0.0 { own / noise(site.number) } else { 1.0 };
         self.sites.push(middle.number as u32);
@@ -133,19 +138,19 @@ mod tests {
     use super::*;
 
     /// The patch of a block on a square grid, whose sites have this `noise`.
-    fn on_a_grid(side: usize, width: Width, noise: f64) -> Patch {
+    fn on_a_grid(side: usize, width: Width, noise: impl Fn(usize) -> f64) -> Patch {
         let row = |site: usize| format!("{},{},1\n", site % side, site / side);
         let csv = format!("x,y,value\n{}", String::from_iter((0..side * side).map(row)));
         let problem = Problem::new(Dataset::from_csv(csv.as_bytes()).unwrap());
         let Hierarchy { rows, sites, levels } = Hierarchy::new(problem.dataset().sites(), 1);
         let (order, finest) = (Ordered { rows: rows.into(), sites }, Level::new(levels[0].clone(), -1.0));
-        Patch::new((&order, &finest), 1, width, |site| order.sites.charted(site), |_| noise)
+        Patch::new((&order, &finest), 1, width, |site| order.sites.charted(site), noise)
     }
 
     #[test]
     fn the_groups_of_a_patch_have_the_precision_of_all_their_sites() {
         for noise in [0.0, 0.3] {
-            let patch = on_a_grid(64, Width { singles: 96, nearer: 24, cells: 64 }, noise);
+            let patch = on_a_grid(64, Width { singles: 96, nearer: 24, cells: 64 }, |_| noise);
             assert_eq!((patch.covered, patch.sites.len() - patch.shares.len()), (64 + 64 * PANEL, 64 + 96));
             let in_groups: f64 = patch.shares.iter().map(|share| share.recip()).sum();
             assert!((in_groups - (64 * PANEL - 96) as f64).abs() < 1e-9);
@@ -155,8 +160,15 @@ mod tests {
     }
 
     #[test]
+    fn a_site_with_a_huge_noise_stands_for_no_precise_ones() {
+        let noise = |site: usize| if site.is_multiple_of(3) { 1e20 } else { 0.3 };
+        let patch = on_a_grid(64, Width { singles: 96, nearer: 24, cells: 64 }, noise);
+        assert!(patch.shares.len() > 50 && patch.shares.iter().all(|&share| share >= 1.0 / PANEL as f64));
+    }
+
+    #[test]
     fn a_patch_that_is_wider_than_the_data_has_each_site_once() {
-        let patch = on_a_grid(11, Width { singles: 96, nearer: 24, cells: 64 }, 0.3);
+        let patch = on_a_grid(11, Width { singles: 96, nearer: 24, cells: 64 }, |_| 0.3);
         assert_eq!(Vec::from_iter(patch.sites.into_iter().sorted()), Vec::from_iter(0..121));
     }
 }
