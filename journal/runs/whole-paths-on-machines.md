@@ -45,7 +45,7 @@ In those same turns on 42 machines (Zen 4), an early state of the thinned patche
 ## Twelve analysts on 499 machines
 
 Release builds of 5f7bdd7f and then of b0638bdf ran **once each,** as new clusters on one set of machines (Zen 5). Nothing had been tuned to the seed, 90317. [The client's lines](results/whole-paths-on-499.txt).
-b0638bdf lacks the later [limit on turns](../bugs/turns-on-smooth-spheres.md), under which six points of the benchmark's sphere kept theirs.
+b0638bdf lacks the later [limit on turns](../bugs/turns-on-smooth-spheres.md), under which six points of the benchmark's sphere kept theirs. It also lacks [two mends](../bugs/costs-of-the-thinned-patches.md), of which one may make first points near the peak of `strong` dearer.
 
 | A cell is 5f7bdd7f, then b0638bdf | An hour | The first paths, s in all | Gain on those | Wait: mean, s | slowest 1% | Tasks, core-s |
 |---|---|---|---|---|---|---|
@@ -101,6 +101,33 @@ They ran on each cluster after its paths, and include each client's reading and 
 - A fit's first evaluation took 8 to 13 s. Outside its evaluations a fit took 7 to 14 s: the client, the upload and the warm start.
 - In both runs, five second evaluations had only 22 to 31 nodes. Those were mostly of the fits whose first had ended soonest. We did not trace that.
 - In both runs, one fit of `cities` took seven evaluations and a minute. With b0638bdf it started at a variance of 214, where the peak has 1.2.
+
+## Three alternating runs on one machine
+
+With the seed 60217, `bench/analysts.py` ran five analysts of 200,000 sites on 30 nodes, and then twelve of 20,000 sites on 28.
+Release builds took turns on 32 quiet cores. The figures are evaluations an hour, each analyst at the pace of its first path. The paths were cut short, the larger ones after 40 points. Early points may gain more than later ones.
+
+| Runs 1, 2 and 3 | 5f7bdd7f | c991b352 | By the medians |
+|---|---|---|---|
+| 200,000 sites | 3,720, 4,510, 4,700 | 5,240, 5,560, 5,340 | 1.18 |
+| 20,000 sites | 38,700, 39,800, 37,900 | 46,000, 40,900, 44,200 | 1.14 |
+
+The first run of 5f7bdd7f waited 16 s for its host's processors, and the others under one. Every dataset was quicker in every pair. The fullest node held up to 8% more memory in five of the six pairs.
+Each run but the first was held against one of the other program, and they agree to 0.3 of their bounds.
+
+## What was checked
+
+The independent testing of b0638bdf found no wrong answer, and [two regressions in cost](../bugs/costs-of-the-thinned-patches.md). The review of the far field found [one](../bugs/turns-on-smooth-spheres.md). All three are mended, but nobody else has tried those mends.
+
+| Check | What ran | Result |
+|---|---|---|
+| Exact values on rings | 78 points of nine short paths on gangs of 3 or 4, and 10 first points of 204,864 sites | at most 0.29 of their bounds |
+| `tests/path_losses.py wide`, seed 7301 | 42 faults, 68 points | all 59 with a twin had its bits |
+| The checker, seed 7302, with `--stored-sites 80000` | 11 faults, 1,561 answers, of which only 6 were on the stored form | all 24 promises kept |
+| The far field, on 14 layouts | 152 drawn problems against 252daf64, and 104 of them against all double or every entry | at most 0.13 of their bounds |
+| A whole fit of 800,000 sites on 28 local nodes, after the mends | the leader was killed in its first evaluation | it converged in 12.5 s, to the same peak |
+
+Lemmas 14(f) and 39 were refereed by someone who had not written them. No path of 150 points was held against exact values at every point.
 
 ## What stands in the way
 
