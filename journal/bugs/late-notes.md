@@ -73,7 +73,13 @@ It showed in 9 of 30 upgrades from 5f7bdd7f, and in 10 of 30 such upgrades to 25
 ## A power cut just after a late copy
 
 The simulator's `tables_on_bad_disks` found this, in one of 480 seeds of all scenes. By its log, a node erased a deleted table, noted that, got a copy of it again, and lost power before its next sweep.
-That looks like a ledger which lacks a later upload (`Findings::judge`), so the file was set aside, and stays for 14 days. It is open.
+That looks like a ledger which lacks a later upload (`Findings::judge`), so the file was set aside, and stays for 14 days. **It is open.** Seed 372 shows it, and is listed as expected to fail (`simulator/src/main.rs`). We did not try to show it with 252daf64, whose `judge` is the same.
+
+| Tried or weighed | Why not |
+|---|---|
+| A note that has no count of deletions while its folder is empty | Built. The seed still failed |
+| Believing the deletion of any file that is newer than the note | An upload is acknowledged even if its holder's disk refuses the note. Under an older ledger that file would then be erased |
+| Lowering the note's count before an erased file is saved again | The same, if the disk takes that write and refuses the next |
 
 ## What cannot be mended
 

@@ -104,8 +104,10 @@ They ran on each cluster after its paths, and include each client's reading and 
 
 ## Three alternating runs on one machine
 
-With the seed 60217, `bench/analysts.py` ran five analysts of 200,000 sites on 30 nodes, and then twelve of 20,000 sites on 28.
-Release builds took turns on 32 quiet cores. The figures are evaluations an hour, each analyst at the pace of its first path. The paths were cut short, the larger ones after 40 points. Early points may gain more than later ones.
+    bench/analysts.py --seed 60217 --nodes 30 --analysts 5 --sites 200000 --points 40
+    bench/analysts.py --seed 60217 --nodes 28 --analysts 12 --sites 20000 --points 50
+
+Release builds took turns on 32 quiet cores. The figures are evaluations an hour, each analyst at the pace of its first path. The paths were cut short, and early points may gain more than later ones.
 
 | Runs 1, 2 and 3 | 5f7bdd7f | c991b352 | By the medians |
 |---|---|---|---|
@@ -114,6 +116,9 @@ Release builds took turns on 32 quiet cores. The figures are evaluations an hour
 
 The first run of 5f7bdd7f waited 16 s for its host's processors, and the others under one. Every dataset was quicker in every pair. The fullest node held up to 8% more memory in five of the six pairs.
 Each run but the first was held against one of the other program, and they agree to 0.3 of their bounds.
+
+The same builds took turns on fits, gradients and maps of 2,000 and 50,000 sites, through the shell and Python. Those took 21.0, 19.8 and 19.7 s in all, and then 18.5, 17.4 and 19.6.
+All 18 medians fell, but most ranges overlap, and nine of the 54 pairs were slower, by up to 14%.
 
 ## What was checked
 
