@@ -43,9 +43,15 @@ impl State {
         self.has_format_25 = true;
     }
 
+    pub(super) fn adopt_format_26(&mut self) {
+        self.adopt_format_25();
+        self.has_format_26 = true;
+    }
+
     /// The latest format whose rules are in force. No member is of an earlier one.
     pub fn format(&self) -> u32 {
         let adopted = [
+            (26, self.has_format_26),
             (25, self.has_format_25),
             (24, self.has_format_24),
             (23, self.has_format_23),

@@ -137,6 +137,8 @@ pub enum Command {
     AdoptFormat24,
     /// Likewise for format 25.
     AdoptFormat25,
+    /// Likewise for format 26.
+    AdoptFormat26,
 }
 
 impl Command {

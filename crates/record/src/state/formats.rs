@@ -20,6 +20,7 @@ impl Command {
             23 => Self::AdoptFormat23,
             24 => Self::AdoptFormat24,
             25 => Self::AdoptFormat25,
+            26 => Self::AdoptFormat26,
             _ => return None,
         })
     }
@@ -29,6 +30,7 @@ impl Command {
     pub fn least_format(&self) -> u32 {
         match self {
             Self::Client { order, .. } | Self::Bearer { order, .. } => order.least_format(),
+            Self::AdoptFormat26 => 26,
             Self::AdoptFormat25 => 25,
             Self::AdoptFormat24 => 24,
             Self::AdoptFormat23 => 23,

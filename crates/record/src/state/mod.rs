@@ -182,6 +182,8 @@ pub struct State {
     has_format_24: bool,
     #[serde(default, skip_serializing_if = "is_default")]
     has_format_25: bool,
+    #[serde(default, skip_serializing_if = "is_default")]
+    has_format_26: bool,
     /// See [`Assignments::latest_condemned`].
     #[serde(default, skip_serializing_if = "is_default")]
     latest_condemned: Vec<Condemned>,
@@ -280,6 +282,7 @@ impl State {
             Command::AdoptFormat23 => self.adopt_format_23(),
             Command::AdoptFormat24 => self.adopt_format_24(),
             Command::AdoptFormat25 => self.adopt_format_25(),
+            Command::AdoptFormat26 => self.adopt_format_26(),
             Command::SkipIds(clock) => self.skip_ids(clock),
             Command::NoteTimeOfDay(time) => self.clock_offset = Some(time as i64 - self.now as i64),
             Command::KeepSpare => _ = self.last_fit_without_spare.get_or_insert(self.last_fit),

@@ -23,7 +23,7 @@ use crate::record::Evaluation;
 
 /// A file is marked with this number when it is opened. A release refuses a file with a higher number than its own,
 /// because it would silently drop the fields that it does not know.
-pub const FORMAT: u32 = 25;
+pub const FORMAT: u32 = 26;
 
 /// Begins every page since format 9. A page of format 8 begins with its number of evaluations, which is never zero.
 const PAGE_MARK: u8 = 0;
