@@ -8,7 +8,7 @@
 The values are rounded to thousandths, so that a hundred million take 200 MB. The exact answers are for the rounded
 values. The ids of the dataset and the fit are noted in rings.json, so each step may be run by itself: `later` while a
 zone is destroyed, say. A map is held against dense kriging from each target's nearest sites. Exits with 1 if an answer
-is wrong.
+is wrong or refused.
 """
 
 import argparse
@@ -136,9 +136,16 @@ class Steps:
         while (found := self.client.call("GET", f"{path}?wait=3"))["state"] in ("queued", "running"):
             if time.time() > shown + 10:
                 shown = time.time()
-                print(f"  {shown - began:.0f} s:", *(found.get(it, "") for it in ("progress", "waiting_for", "notice")))
+                print(f"  {shown - began:.0f} s:", self._standing(path, found), flush=True)
         print(f"  {found['state']} after {time.time() - began:.1f} s")
         return dict(found)
+
+    def _standing(self, path: str, found: Json) -> str:
+        """A fit has no progress of its own, so it shows that of its oldest unfinished evaluation."""
+        if found.get("ended", 0) < found.get("evaluations", 0):
+            found = self.client.call("GET", f"{path}/evaluations/{found['ended']}")
+        shown = {it: found[it] for it in ("seq", "state", "progress", "waiting_for", "notice") if it in found}
+        return json.dumps(shown | {"members": len(found.get("gang", []))})
 
     def _evaluate(self, fit: str, point: Json, **options: Any) -> Json:
         path = f"/v1/fits/{fit}/evaluations/{self.client.submit(fit, point, trace=bool(self.traces), **options)}"
@@ -169,13 +176,17 @@ def main() -> int:
         steps = Steps(cluster, options.stem, options.traces)
         for name in names:
             print(f"{name} begins at {(began := time.time()):.1f}", flush=True)
-            is_right = getattr(steps, name)()
-            print(f"{name} is {'right' if is_right else 'WRONG'}, after {time.time() - began:.1f} s", flush=True)
+            try:
+                is_right = getattr(steps, name)()
+            except harness.Refused as refusal:
+                is_right = False
+                print("  refused:", refusal)
+            print(f"{name} is {'right' if is_right else 'WRONG'}, after {time.time() - began:.1f} s")
             harness.write_json(options.stem.with_suffix(".json"), steps.notes)
             are_right &= is_right
-        peaks = sorted(node["peak_rss_bytes"] >> 20 for node in cluster.workers().values())
-        median, high = peaks[len(peaks) // 2], peaks[len(peaks) * 9 // 10]
-        print(f"peak MiB of {len(peaks)} nodes: median {median}, 90% {high}, most {peaks[-3:]}")
+            peaks = sorted(node["peak_rss_bytes"] >> 20 for node in cluster.workers().values())
+            median, high = peaks[len(peaks) // 2], peaks[len(peaks) * 9 // 10]
+            print(f"peak MiB of {len(peaks)} nodes: median {median}, 90% {high}, most {peaks[-3:]}", flush=True)
     return int(not are_right)
 
 

@@ -90,3 +90,10 @@ def test_whole_paths_are_held_against_another_run_and_against_exact_answers(tmp_
     assert subprocess.run(exact).returncode == 1
     status, figures = run("analysts.py", tmp_path, f"{arguments} --against {first}", "--datasets")
     assert status == 1 and len(figures["wrong"]) == 1
+
+
+def test_the_run_for_the_largest_datasets_passes_its_own_checks_on_a_small_one(tmp_path):
+    steps = "draw upload first fit --sites 20000 --nodes 2 --seed 1".split()
+    command = [sys.executable, BENCH / "hundred_million.py", tmp_path / "rings", *steps, "--binary", BINARY]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0 and done.stdout.count(" is right") == 3, done

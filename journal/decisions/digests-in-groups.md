@@ -29,6 +29,8 @@ Above 256 parcels, they are gathered four by four until at most 256 boxes are le
 
 ## Rounds
 
+This section and the next are superseded in part: [both limits now hold at every size](bounded-maps.md).
+
 A node's targets lie over 50 to 85 parcels, and it collected all of those and their surroundings at once: up to 1 GB. Above 1,024 parcels it now collects for eight batches at a time, which is 200 to 400 MB, and frees that before the next *round*.
 The rounds do not overlap, so a node waits for each one's tiles, and fetches the distant digests again. To overlap them would hold two at a time.
 

@@ -1,5 +1,7 @@
 //! Runs of sites in their frames, gathered four by four into *groups*, so that a walk takes many distant runs as one.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -99,20 +101,20 @@ impl Forest {
         }
     }
 
-    /// The least `distance` of any run. No run's may be below the `gap` of a frame round it.
-    pub fn least(&self, gap: impl Fn(&Frame) -> f64, distance: impl Fn(usize) -> f64) -> f64 {
-        let nearest_last = |boxes: Range<usize>| {
-            boxes.map(|it| (gap(self.frame(it)), it)).sorted_by(|a, b| b.0.total_cmp(&a.0))
-        };
-        let (mut open, mut least) = (nearest_last(self.tops()).collect_vec(), f64::INFINITY);
-        while let Some((gap, number)) = open.pop() {
-            match self.members(number) {
-                _ if gap >= least => {}
-                members if members.is_empty() => least = least.min(distance(number)),
-                members => open.extend(nearest_last(members)),
+    /// The runs, each after its `distance`, from the nearest. No frame's may be negative, or below that of a frame round it.
+    pub fn nearest(&self, distance: impl Fn(&Frame) -> f64) -> impl Iterator<Item = (f64, usize)> {
+        // Positive floats are ordered as their bits are.
+        let entry = move |number: usize| Reverse((distance(self.frame(number)).abs().to_bits(), number));
+        let mut open = BinaryHeap::from_iter(self.tops().map(&entry));
+        std::iter::from_fn(move || {
+            loop {
+                let Reverse((bits, number)) = open.pop()?;
+                match self.members(number) {
+                    members if members.is_empty() => return Some((f64::from_bits(bits), number)),
+                    members => open.extend(members.map(&entry)),
+                }
             }
-        }
-        least
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! A problem that is loaded from its stored form gives the same bits, and fetches only what a node reads.
 
+mod collections;
 #[path = "../common/mod.rs"]
 mod common;
 mod members;

@@ -1,6 +1,6 @@
 //! The predictions at one batch of targets.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use check::{Checked, Judge, Regressed};
 use farfield::{Rows, Sources, Treecode};
@@ -37,8 +37,20 @@ enum Collection {
         norms: OnceLock<Sealed<Vec<f64>>>,
         stations: OnceLock<Sealed<Box<Stations>>>,
     },
-    /// With a layout for each round.
-    Parcels(Arc<Parcels>, Vec<OnceLock<Sealed<Layout>>>),
+    /// With what the batches of the latest round share.
+    Parcels(Arc<Parcels>, Mutex<Option<Arc<Round>>>),
+}
+
+struct Round {
+    nth: usize,
+    layout: OnceLock<Sealed<Layout>>,
+    treecode: Treecode,
+}
+
+impl Intact for Round {
+    fn is_intact(&self) -> bool {
+        self.layout.is_intact() && self.treecode.is_intact()
+    }
 }
 
 impl Intact for Collection {
@@ -47,7 +59,7 @@ impl Intact for Collection {
             Self::AllSites { treecode, norms, stations } => {
                 treecode.is_intact() && norms.is_intact() && stations.is_intact()
             }
-            Self::Parcels(parcels, layouts) => parcels.treecode.is_intact() && layouts.is_intact(),
+            Self::Parcels(parcels, _) => parcels.treecode.is_intact(),
         }
     }
 }
@@ -59,7 +71,7 @@ struct Collected<'a> {
     /// The 1-norm of each column of `X`.
     norms: &'a [f64],
     stations: &'a Stations,
-    /// `Sigma X - [v 0]` at the stations' sites.
+    /// `Sigma X - [v 0]` at the stations' sites, [where they say](Stations::row_of).
     residuals: &'a [f64],
     /// See [`Mapping::simulated`].
     simulated: &'a [f64],
@@ -69,6 +81,8 @@ struct Collected<'a> {
 struct Pass<'a> {
     /// See [`Groups::inspect`].
     inspect: &'a dyn Fn() -> Result<(), Failure>,
+    /// That of a batch by parcels.
+    round: Option<&'a Round>,
     /// The first finds each group and its cover, and the second takes them.
     groups: Vec<(Half, Cover)>,
 }
@@ -95,8 +109,21 @@ impl Batches {
     }
 
     pub fn by_parcels(parcels: Arc<Parcels>) -> Self {
-        let layouts = parcels.rounds.iter().map(|_| OnceLock::new()).collect();
-        Self { mapping: parcels.mapping.clone(), collection: Collection::Parcels(parcels, layouts) }
+        Self { mapping: parcels.mapping.clone(), collection: Collection::Parcels(parcels, Mutex::default()) }
+    }
+
+    /// That of a batch by parcels. What the round before it has made is freed.
+    fn round(&self, batch: usize) -> Option<Arc<Round>> {
+        let Collection::Parcels(parcels, latest) = &self.collection else { return None };
+        let (nth, mut latest) =
+            (parcels.round_of(batch), latest.lock().unwrap_or_else(PoisonError::into_inner));
+        latest.take_if(|round| round.nth != nth);
+        let treecode = || Parcels::new_treecode(&parcels.mapping, &parcels.forest);
+        Some(
+            latest
+                .get_or_insert_with(|| Round { nth, layout: OnceLock::new(), treecode: treecode() }.into())
+                .clone(),
+        )
     }
 
     /// Those that a batch reads.
@@ -132,19 +159,18 @@ impl Batches {
                 };
                 self.predict(memory, index, checked, collected, pass)
             }
-            Collection::Parcels(parcels, layouts) => {
-                let round = parcels.round_of(index);
-                let layout =
-                    layouts[round].get_or_init(|| parcels.layout(&parcels.reads(round, checked)).into());
+            Collection::Parcels(parcels, _) => {
+                let Round { nth, layout, treecode } = pass.round.expect("a batch by parcels has a round");
+                let layout = layout.get_or_init(|| parcels.layout(&parcels.reads(*nth, checked)).into());
                 let gathered = Gathered { parcels, layout, solutions };
-                let (mut norms, (stations, residuals)) = (vec![0.0; width], gathered.stations(index));
+                let (mut norms, stations) = (vec![0.0; width], gathered.stations(index, memory)?);
                 parcels.forest.tops().for_each(|top| add(&mut norms, gathered.digest(top).norms));
                 let collected = Collected {
-                    treecode: &parcels.treecode,
+                    treecode,
                     x: &gathered,
                     norms: &norms,
                     stations: &stations,
-                    residuals: &residuals,
+                    residuals: solutions,
                     simulated: &[],
                 };
                 let mut rows = self.predict(memory, index, checked, collected, pass)?;
@@ -246,13 +272,16 @@ impl TaskClass<1> for Batches {
 
     fn run(&self, node: &Node, [index]: [usize; 1], (): &mut (), steps: &[Step<Self::Task>]) -> Ran {
         let ((checked, seal), solutions) = (steps[0].task, steps[0].operand(0));
+        let round = self.round(index);
         let inspect = || {
-            let is_intact =
-                checked.is_intact() && self.collection.is_intact() && self.mapping.setup.is_intact();
+            let is_intact = checked.is_intact()
+                && round.is_intact()
+                && self.collection.is_intact()
+                && self.mapping.setup.is_intact();
             if is_intact { seal.check(solutions) } else { Err(Failure::Damaged) }
         };
         // No probe sees a fault in the treecode or a regression. So they are worked out twice, and what both times share is sealed.
-        let mut pass = Pass { inspect: &inspect, groups: Vec::new() };
+        let mut pass = Pass { inspect: &inspect, round: round.as_deref(), groups: Vec::new() };
         let mut make = || self.rows(&node.memory, index, checked, solutions.carried(), &mut pass);
         let (first, rows) = (checksum(&make()?), make()?);
         inspect()?;

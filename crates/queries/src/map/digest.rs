@@ -32,8 +32,12 @@ impl<'a> Digest<'a> {
     pub const SAMPLE: usize = 256;
 
     pub fn numbers(parcels: &Parcels, number: usize) -> usize {
-        let (width, sample) = (parcels.mapping.width(), Self::SAMPLE.min(parcels.sites(number).len()));
-        POINT * sample + width * (1 + sample) + parcels.moments(number)
+        let residuals = parcels.mapping.width() * Self::SAMPLE.min(parcels.sites(number).len());
+        Self::before_residuals(parcels, number) + residuals + parcels.moments(number)
+    }
+
+    pub fn before_residuals(parcels: &Parcels, number: usize) -> usize {
+        parcels.mapping.width() + POINT * Self::SAMPLE.min(parcels.sites(number).len())
     }
 
     pub fn read(parcels: &Parcels, number: usize, numbers: &'a [f64]) -> Self {

@@ -10,7 +10,7 @@
 //! | `MapBatch`  |                            | its node's `Solutions`          | a row of numbers for each target    |
 //! | `Map`       | batch                      | that batch                      | all rows, for the graph's last tile |
 //!
-//! On a stored problem a node collects only the `parcels` round its targets. It does so for a round of batches at a time.
+//! On a stored problem a node collects only the `parcels` round its targets. It does so for a round of batches at a time, which `nearness` bounds.
 //! `MapReads` lists those, and each parcel has a
 //! `Digest` for the nodes that are far from it. So has each group of parcels, whose moments are the sum of their `Summand`s.
 //!
@@ -27,6 +27,7 @@ mod digest;
 mod draws;
 mod group;
 mod lone;
+mod nearness;
 mod parcels;
 mod predictors;
 mod quadrature;
@@ -45,7 +46,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use check::{Checked, Estimate, Setting, Sums};
 use covariance::simulate::Sequence;
-use farfield::{Accuracy, Forest, Frame, Treecode};
+use farfield::{Accuracy, Forest, Frame};
 use geometry::{Dataset, Half, Paged, Sites, halving_order};
 use graph::class::doubles;
 use graph::{LikelihoodGraph, Stage, Summary};
@@ -162,6 +163,8 @@ pub struct Mapping {
     frames: Paged<(Range<usize>, Frame)>,
     /// Parcels are gathered into groups until there are no more than this.
     most_tops: usize,
+    /// The [index](Half::index) of each batch among the boxes of the targets, unless the batches are the parcels.
+    batches: Sealed<Vec<usize>>,
     /// The most by which a covariance of any two sites is off, new or old.
     entry_error: Sealed<f64>,
     /// The most results that a batch has.
@@ -191,11 +194,13 @@ impl Intact for Mapping {
             && self.values.is_intact()
             && self.in_file.is_intact()
             && self.frames.is_intact()
+            && self.batches.is_intact()
     }
 }
 
 impl Mapping {
-    /// Without `new` sites, each of the `rows` from which the `problem` was placed is left out in turn.
+    /// Without `new` sites, each of the `rows` from which the `problem` was placed is left out in turn. A test may name the
+    /// `most_tops`, and its parcels are then taken as if there were far more.
     pub fn new(
         [rows, problem]: [&Problem; 2],
         setup: Arc<Setup>,
@@ -203,6 +208,7 @@ impl Mapping {
         nodes: usize,
         new: Option<Arc<Targets>>,
         request: &Request,
+        most_tops: Option<usize>,
     ) -> Self {
         let (data, values, frames) = match problem.stored() {
             Some(stored) => {
@@ -247,13 +253,15 @@ impl Mapping {
             values,
             in_file,
             frames,
-            most_tops: MOST_TOPS,
+            most_tops: most_tops.unwrap_or(MOST_TOPS),
+            batches: Vec::new().into(),
             entry_error: entry_error.into(),
             most_in_batch: 0,
             sequence: OnceLock::new(),
             lone: OnceLock::new(),
             judged: Mutex::default(),
         };
+        let mapping = Self { batches: mapping.cut_into_batches().into(), ..mapping };
         let count = |part: Half| {
             let of_stations = |_| {
                 mapping
@@ -265,11 +273,6 @@ impl Mapping {
         };
         let counts = (0..mapping.batches()).map(|index| count(mapping.batch(index)));
         Self { most_in_batch: counts.max().unwrap_or(0), ..mapping }
-    }
-
-    /// Gathers its parcels into groups as if there were far more, if a test names the `most` tops.
-    pub fn with_tops(self, most: Option<usize>) -> Self {
-        Self { most_tops: most.unwrap_or(self.most_tops), ..self }
     }
 
     /// For a factor that takes the sites in this `order`, and has these `parts` of its solutions.
@@ -294,21 +297,22 @@ impl Mapping {
         let of_solution = |parts: &Vec<Solution>| graph.home(parts[parts.len() - 1].tile);
         let owners = parts.iter().map(of_solution).collect_vec();
         let node_of = |batch: usize| match self.new {
-            Some(_) => batch * self.working_nodes() / self.batches(),
+            // Both a batch and a target take time, and batches that were cut have fewer targets.
+            Some(_) => {
+                let (Range { start, end }, all) = (self.batch(batch).range(), self.targets.rows.len());
+                let before = (2 * batch + 1) * all + (start + end) * self.batches();
+                before * self.working_nodes() / (4 * all * self.batches())
+            }
             None => owners[batch].node,
         };
         let homes = (0..self.batches()).map(node_of).collect_vec();
-        let forest = Arc::new(Sealed::from(Forest::new(&self.frames, self.most_tops)));
+        let forest = Arc::new(Sealed::from(self.forest()));
         let parcels = Arc::new(Parcels {
             mapping: self.clone(),
-            treecode: Treecode::in_forest(
-                self.data.sites.clone(),
-                self.setup.covariance.clone(),
-                forest.clone(),
-            ),
+            treecode: Parcels::new_treecode(self, &forest),
+            rounds: nearness::rounds(self, &forest, &homes),
             forest,
             parts,
-            rounds: parcels::rounds(self, &homes),
             homes,
             owners,
         });
@@ -317,6 +321,10 @@ impl Mapping {
         graph.add(surroundings::MapReads(parcels.clone()));
         graph.add(surroundings::Surroundings::new(parcels.clone()));
         graph.add(batch::Batches::by_parcels(parcels));
+    }
+
+    fn forest(&self) -> Forest {
+        Forest::new(&self.frames, self.most_tops)
     }
 
     fn has_parcels(&self) -> bool {
@@ -509,23 +517,32 @@ impl Mapping {
         *self.columns
     }
 
-    fn batches(&self) -> usize {
+    fn cut_into_batches(&self) -> Vec<usize> {
+        if self.new.is_none() && self.has_parcels() {
+            return Vec::new();
+        }
         let count = self.targets.rows.len();
         let usual = count.div_ceil(2 * (count / BATCHES).clamp(FEWEST_IN_BATCH, MOST_IN_BATCH / 2));
         let results = self.left_out_stations().map_or(count, |_| self.setup.design.vectors()[0].len());
         let for_judging = (results * self.setup.data_vectors().pow(2) / MOST_JUDGED).clamp(1, count);
         let usual = usual.max(1 << for_judging.ilog2());
-        match self.new {
-            None if self.has_parcels() => self.frames.len(),
-            // A few targets that lie all over the data would otherwise make one node collect every parcel.
-            _ => usual.next_power_of_two().max(1 << self.frames.len().clamp(1, count).ilog2()),
+        let even = usual.next_power_of_two().max(1 << self.frames.len().clamp(1, count).ilog2());
+        if !self.has_parcels() {
+            return (even..2 * even).collect();
         }
+        let (forest, all) = (self.forest(), self.targets.whole());
+        let batches = (0..even).flat_map(|nth| nearness::cut(self, &forest, all.part(even.ilog2(), nth)));
+        batches.map(|batch| batch.index).collect()
+    }
+
+    fn batches(&self) -> usize {
+        if self.batches.is_empty() { self.frames.len() } else { self.batches.len() }
     }
 
     fn batch(&self, index: usize) -> Half {
-        match self.new {
-            None if self.has_parcels() => Half::root(self.frames[index].0.clone(), 0, 1),
-            _ => self.targets.whole().part(self.batches().ilog2(), index),
+        match self.batches.get(index) {
+            Some(&number) => self.targets.whole().part(number.ilog2(), number),
+            None => Half::root(self.frames[index].0.clone(), 0, 1),
         }
     }
 

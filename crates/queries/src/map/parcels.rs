@@ -2,8 +2,7 @@
 //!
 //! A *parcel* is one span of the factor's order. Of a parcel that is far from a batch of targets, the batch reads only a
 //! [digest](super::digest). The treecode takes the moments of `X` from that, with its usual proved error. And the regressions
-//! may choose among the sample of sites in it. Any choice of predictors is valid, and the probes measure how good it is. So
-//! what counts as near affects how narrow the bounds are, and never whether they hold. It does not depend on the gang.
+//! may choose among the sample of sites in it. [`nearness`](super::nearness) says which parcels are far.
 //!
 //! Many parcels are gathered into the groups of a [`Forest`], which have digests too. A batch takes a distant group as one, so
 //! what a node collects grows only with the logarithm of the sites.
@@ -13,57 +12,28 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use check::Checked;
-use farfield::{Forest, Frame, Sources, Treecode};
-use geometry::{Detached, Half, Sites};
+use farfield::{Forest, Sources, Treecode};
+use geometry::Detached;
 use graph::class::Plan;
-use graph::{Seal, Summary};
-use itertools::{Itertools, izip};
+use graph::{Allowance, Failure, Seal, Summary};
+use itertools::Itertools;
 use operator::{Solution, add};
 use ptg::Home;
 use serde::Serialize;
 use tile::{Cast, PANEL, Sealed};
 
 use super::Mapping;
-use super::cover::roughness;
 use super::digest::Digest;
+use super::nearness::Vicinity;
 use super::stations::Stations;
 
-/// A batch's regressions may use every site within this share of the diagonal of their batch, or of a parcel that it lies
-/// in.
-const MARGIN: f64 = 0.25;
-/// A target in a gap of the data has large weights all round the gap. So the regressions may also use every site within
-/// this many times its distance from the data.
-const RIM: f64 = 4.0;
-/// That distance is sought for this many targets of a batch, among one site in every [`STRIDE`].
-const SOUNDED: usize = 64;
-const STRIDE: usize = 4;
-/// Where noise dominates, they may use every site within this many times the width over which it averages out.
-const WIDTHS: f64 = 8.0;
-/// But not beyond where a whole parcel's covariances with a target are this share of the noise.
-const NEGLIGIBLE: f64 = 0.01;
-/// The fewest sites that they are offered of any parcel or group.
-const FEWEST_OFFERED: usize = 4;
-/// Round a target deep in a gap, all that may be more than a node can hold. So in a dataset with over this many times the
-/// [most tops](super::MOST_TOPS) in parcels, a gap brings no more of them near than as many times fewer. A warning counts any
-/// variances that are then too large.
-const VAST: usize = 4;
-/// A round of such a dataset has at most this many batches, so that a node need not hold the surroundings of all its targets at once.
-const MOST_IN_ROUND: usize = 8;
-
-fn is_vast(mapping: &Mapping) -> bool {
-    mapping.frames.len() > VAST * mapping.most_tops
-}
-
-/// The [rounds](Parcels::rounds) of batches with these `homes`. Those between two multiples of a power of two lie close together.
-pub(super) fn rounds(mapping: &Mapping, homes: &[usize]) -> Vec<Range<usize>> {
-    let most = if is_vast(mapping) { MOST_IN_ROUND.min(mapping.most_tops / 2) } else { usize::MAX };
-    let starts = (0..homes.len()).filter(|&it| it % most == 0 || homes[it] != homes[it - 1]);
-    starts.chain([homes.len()]).tuple_windows().map(|(start, end)| start..end).collect()
-}
+/// What a site takes while it is made a station.
+const STATION_BYTES: u64 = 250;
 
 pub(super) struct Parcels {
     pub mapping: Arc<Mapping>,
     pub forest: Arc<Sealed<Forest>>,
+    /// For the digests. Each round has its own for its products, whose moments go with it.
     pub treecode: Treecode,
     /// The tiles that have `X`, and the terms of `Sigma X`, by parcel.
     pub parts: Vec<Vec<Solution>>,
@@ -195,95 +165,14 @@ impl Parcels {
         }
     }
 
-    /// Parcels and groups that cover the data, each with how many sites of its digest a batch may regress on. That is `None`
-    /// for a near parcel, all of whose sites may be used.
+    /// See [`Vicinity::offered`].
     fn offered(&self, batch: usize) -> Vec<(usize, Option<usize>)> {
-        let (mapping, forest, part): (&Mapping, _, Half) =
-            (&self.mapping, self.forest(), self.mapping.batch(batch));
-        let own =
-            mapping.new_sites().map_or_else(|| vec![*forest.frame(batch)], |new| by_replicate(new, part));
-        let gap = |frame: &Frame| own.iter().map(|own| frame.gap(own)).fold(f64::INFINITY, f64::min);
-        let depth = mapping.new_sites().map_or(0.0, |new| self.depth(new, part));
-        let [near, dense] = self.reaches(&own, &gap, depth);
-        let mut offered = Vec::new();
-        forest.walk(|number| {
-            let (frame, parcels) = (forest.frame(number), forest.runs(number).len() as f64);
-            // A group is offered as many sites as its parcels would be together, if its sample has so many.
-            let (gap, is_group) = (gap(frame), number >= self.count());
-            let share = (self.diagonal(frame).max(dense * parcels.sqrt()) / gap).powi(2).min(1.0);
-            let is_opened = is_group && (gap <= near || share == 1.0);
-            if !is_opened {
-                let count = ((share * Digest::SAMPLE as f64) as usize).max(FEWEST_OFFERED);
-                offered.push((number, (gap > near).then_some(count)));
-            }
-            is_opened
-        });
-        offered
+        Vicinity::of(&self.mapping, self.forest(), batch).offered()
     }
 
-    /// For a batch in these frames, whose targets are up to `depth` from the data: up to what `gap` a parcel is near, and up to
-    /// what gap all of its sample is offered.
-    fn reaches(&self, own: &[Frame], gap: &dyn Fn(&Frame) -> f64, depth: f64) -> [f64; 2] {
-        let forest = self.forest();
-        let within = |most: f64| {
-            let mut found = Vec::new();
-            forest.walk(|number| {
-                let gap = gap(forest.frame(number));
-                found.extend((gap <= most && number < self.count()).then_some((gap, number)));
-                gap <= most
-            });
-            found
-        };
-        let least = forest.least(gap, |parcel| gap(forest.frame(parcel)));
-        let widest =
-            within(2.0 * least).iter().map(|it| self.diagonal(forest.frame(it.1))).fold(0.0, f64::max);
-        let reach = self.reach(own, least, widest).max(RIM * depth);
-        if !is_vast(&self.mapping) {
-            return [reach; 2];
-        }
-        let gaps = within(reach).into_iter().map(|it| it.0).sorted_by(f64::total_cmp).collect_vec();
-        let for_noise = self.reach(own, 0.0, widest).min(reach);
-        let most = self.mapping.most_tops / VAST;
-        if gaps.len() > most { [gaps[most / 2].max(for_noise), for_noise] } else { [reach; 2] }
-    }
-
-    /// The space between two replicates does not count.
-    fn diagonal(&self, frame: &Frame) -> f64 {
-        let [x, y, z] = frame.half_sides();
-        let z = if self.mapping.data.sites.is_stacked() { z.min(x.max(y)) } else { z };
-        2.0 * (x * x + y * y + z * z + frame.half_of_fourth().powi(2)).sqrt()
-    }
-
-    /// About the greatest distance of any of these new sites from the data.
-    fn depth(&self, new: &Sites, part: Half) -> f64 {
-        let of_target = |target: usize| {
-            let (own, point) = (Frame::around(new, target..target + 1), new.placed(target));
-            let square = |site| {
-                izip!(self.mapping.data.sites.placed(site), point)
-                    .map(|(a, b)| (a.hi - b.hi).powi(2))
-                    .sum::<f64>()
-            };
-            let nearest =
-                |parcel| self.sites(parcel).step_by(STRIDE).map(square).fold(f64::INFINITY, f64::min);
-            self.forest.least(|frame| frame.gap(&own), |parcel| nearest(parcel).sqrt())
-        };
-        part.range().step_by(part.count().div_ceil(SOUNDED)).map(of_target).fold(0.0, f64::max)
-    }
-
-    /// How far from a batch in these frames the kriging weights may be too uneven for a sample of the sites to follow.
-    /// The nearest parcel is the `least` gap away, and the `widest` of the nearest has this diagonal.
-    fn reach(&self, own: &[Frame], least: f64, widest: f64) -> f64 {
-        let (setup, count) = (&self.mapping.setup, self.sites(0).len() as f64);
-        let (covariance, model) = (&setup.covariance, setup.covariance.model());
-        let noise = if model.kinds() > 1 { setup.noise.usual } else { model.nugget() };
-        let is_enough = |&reach: &f64| {
-            let within_a_width = 2.0 * count * (reach / WIDTHS / widest).powi(2);
-            roughness(covariance, reach / WIDTHS) * within_a_width >= noise
-                || count * covariance.at_squared_distance(reach * reach).abs() <= NEGLIGIBLE * noise
-        };
-        let first = 2.0 * least + MARGIN * own.iter().map(|it| self.diagonal(it)).fold(widest, f64::max);
-        let reaches = std::iter::successors(Some(first), |reach| Some(1.25 * reach));
-        reaches.take(64).find(is_enough).unwrap_or(f64::INFINITY)
+    /// One that has made no moments yet.
+    pub fn new_treecode(mapping: &Mapping, forest: &Arc<Sealed<Forest>>) -> Treecode {
+        Treecode::in_forest(mapping.data.sites.clone(), mapping.setup.covariance.clone(), forest.clone())
     }
 }
 
@@ -299,25 +188,29 @@ impl Gathered<'_> {
         Digest::read(self.parcels, number, &self.solutions[self.layout.digests[number].clone()])
     }
 
-    /// The stations that a batch may regress on, and the rows of `Sigma X - [v 0]` at their sites.
-    pub fn stations(&self, batch: usize) -> (Stations, Vec<f64>) {
-        let Self { parcels, layout, solutions } = *self;
+    /// The stations that a batch may regress on. They know where their rows of `Sigma X - [v 0]` are in the `solutions`.
+    pub fn stations(&self, batch: usize, memory: &Allowance) -> Result<Stations, Failure> {
+        let Self { parcels, layout, .. } = *self;
         let (mapping, offered) = (&*parcels.mapping, parcels.offered(batch));
-        let (mut points, mut rows) = (Vec::new(), Vec::new());
+        let most = offered.iter().map(|&(number, count)| count.unwrap_or(parcels.sites(number).len())).sum();
+        memory.check_for(STATION_BYTES * most as u64)?;
+        let (mut points, mut rows) = (Vec::with_capacity(most), Vec::with_capacity(most));
         // Targets that are left out come first, so that their numbers are consecutive.
         let is_own = |parcel: usize| mapping.new.is_none() && parcel == batch;
         for (parcel, count) in offered.into_iter().sorted_by_key(|it| !is_own(it.0)) {
-            let Some(count) = count else {
+            let first = if let Some(count) = count {
+                points.extend(self.digest(parcel).points.iter().take(count));
+                layout.digests[parcel].start + Digest::before_residuals(parcels, parcel)
+            } else {
                 points.extend(parcels.sites(parcel).map(|site| parcels.point(site)));
-                rows.extend_from_slice(&solutions[layout.rows(parcel, true)]);
-                continue;
+                layout.rows(parcel, true).start
             };
-            let digest = self.digest(parcel);
-            points.extend(digest.points.iter().take(count));
-            rows.extend(digest.residuals.iter().take(count * mapping.width()));
+            rows.extend((first..).step_by(mapping.width()).take(points.len() - rows.len()));
         }
+        let sites = Arc::new(mapping.data.sites.others(&points));
+        drop(points);
         let first_target = if mapping.new.is_none() { parcels.sites(batch).start } else { 0 };
-        (mapping.stations(Arc::new(mapping.data.sites.others(&points))).numbered_from(first_target), rows)
+        Ok(mapping.stations(sites).of_a_part(first_target, rows))
     }
 }
 
@@ -335,11 +228,4 @@ impl Sources for Gathered<'_> {
     fn moments(&self, number: usize) -> Option<&[f64]> {
         Some(self.digest(number).moments)
     }
-}
-
-/// The frame round those of some `new` sites that are of each replicate.
-fn by_replicate(new: &Sites, part: Half) -> Vec<Frame> {
-    let targets = part.range().collect_vec();
-    let runs = targets.chunk_by(|&a, &b| new.layer(a) == new.layer(b));
-    runs.map(|run| Frame::around(new, run[0]..run[0] + run.len())).collect()
 }

@@ -296,7 +296,8 @@ impl<'a> Predictors<'a> {
                 let value = &mut values[predictor * width..][..width];
                 for (weight, &station) in izip!(weights, stations) {
                     for member in self.stations.members(station) {
-                        let (weight, row) = (weight * member.share, &vectors[member.site as usize * width..]);
+                        let (weight, row) =
+                            (weight * member.share, &vectors[self.stations.row_of(member, width)..]);
                         value.iter_mut().zip(row).for_each(|(sum, &entry)| *sum += weight * entry.into());
                     }
                 }

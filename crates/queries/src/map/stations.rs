@@ -76,6 +76,8 @@ pub(super) struct Stations {
     of_site: Vec<u32>,
     /// The number by which [`Self::of_site`] knows the first site.
     first_site: usize,
+    /// Where each site's row starts among the numbers that a node has collected. Empty if those are a row for each site in turn.
+    rows: Vec<usize>,
 }
 
 impl Stations {
@@ -100,6 +102,7 @@ impl Stations {
             bounds,
             of_site: vec![0; sites.len()],
             first_site: 0,
+            rows: Vec::new(),
             sites: sites.clone(),
         };
         all.into_iter().for_each(|(_, members)| it.push(members, noise));
@@ -125,9 +128,14 @@ impl Stations {
         Cell { start: 0, end: self.noise.len() as u32 }
     }
 
-    /// For a part of the data, whose first sites are those from this one on.
-    pub fn numbered_from(self, first_site: usize) -> Self {
-        Self { first_site, ..self }
+    /// For a part of the data, whose first sites are those from this one on, and whose `rows` start at these places.
+    pub fn of_a_part(self, first_site: usize, rows: Vec<usize>) -> Self {
+        Self { first_site, rows, ..self }
+    }
+
+    /// Where a measurement's row of this `width` starts.
+    pub fn row_of(&self, member: &Member, width: usize) -> usize {
+        self.rows.get(member.site as usize).map_or(member.site as usize * width, |&start| start)
     }
 
     pub fn of_site(&self, site: usize) -> usize {
