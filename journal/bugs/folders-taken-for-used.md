@@ -5,6 +5,9 @@
 **Cause.** Any entry counted, and only a command's own exit removed its draft. `cholla up` likewise founded no cluster on nodes' folders that were fresh disks.
 
 **Fix.** Both ask `folders::is_free`. A command keeps a file in its draft locked, and the next to begin a draft there removes those that nobody holds.
-Catching SIGHUP would have undone `nohup`, and done nothing for SIGKILL. An earlier release's draft has no lock, and is left alone.
+Catching SIGHUP would have undone `nohup`, and done nothing for SIGKILL.
 
-**Test.** `lost-data/a_backup_refuses_a_fresh_disk_and_its_own_leavings`, in `tests/bugs`.
+**The first fix had two gaps,** and CI fell into one. A draft without that file was left alone, so a command that was killed before it had made the file, or after it had removed it to finish, left its draft for good.
+The file now lies beside the draft until the end, and a folder without one is abandoned. A command whose folder is taken before it can lock it begins another.
+
+**Test.** `lost-data/a_backup_refuses_a_fresh_disk_and_its_own_leavings`, in `tests/bugs`, and two in `crates/cholla/src/cli/folders.rs`.

@@ -60,7 +60,7 @@ pub async fn backup(options: BackupOptions, output: Output) -> Result<(), Failur
     let downloaded = interrupts.guard(download(&mut client, draft.path(), hold)).await;
     // A hold that is not released lapses.
     drop(tokio::time::timeout(RELEASE_PATIENCE, client.release_hold(hold)).await);
-    let (inventory, draft) = (downloaded?, draft.finish().map_err(writing())?);
+    let inventory = downloaded?;
     // Another backup may have got there meanwhile.
     require_empty(&folder)?;
     sync(draft.path()).map_err(writing())?;
