@@ -132,14 +132,36 @@ impl Router {
                 pause = longest_pause.min(pause * 2);
             }
         };
-        let bounded = timeout(config.call_timeout.max(each_try), tries);
-        if let Some(Ok(outcome)) = self.context.stop.run_until_cancelled(bounded).await {
+        let bounded = async {
+            tokio::select! {
+                outcome = timeout(config.call_timeout.max(each_try), tries) => outcome.ok(),
+                () = self.until_long_cut_off(), if matches!(request, Request::Read { .. }) => None,
+            }
+        };
+        if let Some(Some(outcome)) = self.context.stop.run_until_cancelled(bounded).await {
             return outcome;
         }
         if let Some(write) = write {
             write.time_out();
         }
         Err(self.outage())
+    }
+
+    /// Returns once a member of a large cluster has had no leader for the call timeout. A client that tries one node after another
+    /// would otherwise spend that long at each that is on the wrong side of a split.
+    async fn until_long_cut_off(&self) {
+        let (context, config) = (&self.context, &self.context.config);
+        loop {
+            sleep(config.tick() * 2).await;
+            let silence = context.last_beat.lock().map(|at| at.elapsed()).unwrap_or_default();
+            let is_large = context.members.load(Relaxed) > crate::pace::FEW_MEMBERS;
+            if is_large
+                && silence > config.call_timeout.max(config.failure_timeout)
+                && *self.is_searching.borrow()
+            {
+                return;
+            }
+        }
     }
 
     /// Voters are few, and may be the first to know the leader, so they do not wait.
