@@ -36,6 +36,7 @@ pub enum Service {
     Order,
     Pieces,
     Lengths,
+    Lend,
     Note = 40,
     Continuity,
 }
@@ -44,7 +45,10 @@ impl Service {
     /// Whether it finds, moves or saves a file, and so goes round a cut link.
     fn carries_files(self) -> bool {
         use Service::*;
-        matches!(self, Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces | Continuity)
+        matches!(
+            self,
+            Chunk | Keep | Push | Note | Trace | Excerpt | Part | Predictors | Pieces | Lend | Continuity
+        )
     }
 
     /// Whether a node of another build may answer. The types of such a service change only by the rules for stored ones.

@@ -372,7 +372,7 @@ impl Files {
             );
             return None;
         }
-        tracing::info!(size, %source, "fetched a dataset");
+        tracing::debug!(size, %source, "fetched a file");
         Some(file)
     }
 

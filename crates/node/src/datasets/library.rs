@@ -128,7 +128,7 @@ impl Datasets {
     /// The dataset's rows, fetched if need be along with the rest of `gang`.
     pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<Arc<Rows>, api::Error> {
         let rows = self.rows(dataset);
-        rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang)).await.map(|()| rows.clone())
+        rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang), &[]).await.map(|()| rows.clone())
     }
 
     /// Lets other nodes fetch a file that is not in the ledger, for as long as it is held.

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use transport::Endpoint;
+use transport::{Endpoint, Peer};
 
 use super::files::{File, Files};
 use super::rows::{Rows, wait_for};
@@ -174,7 +174,9 @@ impl Gang for Members {
         };
         loop {
             let was_led = self.asking.ledger.is_led();
-            let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))) else {
+            let readers = self.asking.with_run(|run| neighbours(run, me))?;
+            let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]), &readers))
+            else {
                 break;
             };
             // An outage is waited out: the part's holders may be among the nodes that are away.
@@ -353,6 +355,12 @@ impl Asking {
         let mut assignments = self.ledger.assignments();
         while assignments.changed().await.is_ok() && self.whom_to_ask(home).is_ok_and(|now| now == was) {}
     }
+}
+
+/// The members nearest to `me`, who are the likeliest to have read the same rows in an earlier gang.
+fn neighbours(run: &Run, me: Peer) -> Vec<SocketAddr> {
+    let place = run.gang.iter().position(|&peer| peer == me).unwrap_or(0).min(run.width - 1);
+    likely_holders(run, Home::At { nth: place, count: run.width }, me.address)
 }
 
 /// The other members that may have read a record with this home, the likeliest first.

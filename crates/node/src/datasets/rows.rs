@@ -70,12 +70,13 @@ impl Rows {
         Self { keeps_text: false, ..self }
     }
 
-    /// Fetches each part in one form or the other, along with the rest of the `gang`.
+    /// Fetches each part in one form or the other, along with the rest of the `gang`. The `readers` may have had it before.
     pub async fn fetch(
         &self,
         forms: &Arc<TypedForms>,
         dataset: &Dataset,
         (me, gang): (Peer, &[Peer]),
+        readers: &[SocketAddr],
     ) -> Result<(), api::Error> {
         let shortages = self.files.disk().ailments.shortages();
         let fetch = |nth: usize| async move {
@@ -86,7 +87,7 @@ impl Rows {
                 return true;
             }
             let holders: Vec<SocketAddr> = file.sources.iter().map(|peer| peer.address).collect();
-            match forms.obtain(part.named, &holders, &sources).await {
+            match forms.obtain(part.named, (&holders, readers), &sources).await {
                 Some(typed) => _ = part.typed.set(typed),
                 None => return self.text_of(part).await.is_some(),
             }

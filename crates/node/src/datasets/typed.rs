@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -60,6 +61,15 @@ impl Question for Which {
     type Answer = Found;
 }
 
+/// Asks a node that is no holder for the same, in case it has fetched that and still uses it.
+#[derive(Serialize, Deserialize)]
+struct Lend(Digest);
+
+impl Question for Lend {
+    const SERVICE: Service = Service::Lend;
+    type Answer = Option<Named>;
+}
+
 /// Where a typed form is written. It takes neither a reservation nor more than its room.
 pub struct Bounded {
     draft: Draft,
@@ -82,6 +92,8 @@ pub struct TypedForms {
     files: Arc<Files>,
     /// By the hash of the text, the most recently used first.
     forms: Mutex<VecDeque<(Digest, Form)>>,
+    /// Likewise the names of those that were fetched from holders.
+    fetched: Mutex<VecDeque<(Digest, Named)>>,
     parsers: Semaphore,
     /// Rung when this disk has gained a file.
     pub grown: Notify,
@@ -93,11 +105,14 @@ impl TypedForms {
             endpoint,
             files,
             forms: Mutex::default(),
+            fetched: Mutex::default(),
             parsers: Semaphore::new(PARSERS),
             grown: Notify::new(),
         });
         let this = forms.clone();
         calls::answer(&forms.endpoint, move |Which(hash)| this.clone().which(hash));
+        let this = forms.clone();
+        calls::answer(&forms.endpoint, move |Lend(hash)| std::future::ready(this.in_use(&hash)));
         forms
     }
 
@@ -157,22 +172,25 @@ impl TypedForms {
         tokio::spawn(async move { form.get_or_try_init(fetch).await.map(drop) });
     }
 
-    /// The typed form of a file of this `size`, from here or from any of its `holders`.
+    /// The typed form of a file of this `size`, from here or from any of its `holders`. If those are all out of reach, one of the
+    /// `readers` may have it.
     pub async fn obtain(
         self: &Arc<Self>,
         (text, size): Named,
-        holders: &[SocketAddr],
+        (holders, readers): (&[SocketAddr], &[SocketAddr]),
         sources: &Sources,
     ) -> Option<File> {
         (size >= SHORTEST).then_some(())?;
         if let Some(own) = self.at_hand(&text) {
             return own;
         }
+        let is_heard = AtomicBool::new(false);
         let ask = async |&holder: &SocketAddr| loop {
             let found = match holder == self.endpoint.me().address {
                 true => self.clone().which(text).await,
                 false => calls::ask(&self.endpoint, holder, &Which(text), PATIENCE).await?,
             };
+            is_heard.store(true, Relaxed);
             match found {
                 Found::Ready(named) => return Some((holder, named)),
                 Found::NotYet => {}
@@ -182,9 +200,33 @@ impl TypedForms {
         // All are asked at once, so that a silent one delays nothing.
         let mut answers = FuturesUnordered::from_iter(holders.iter().map(ask)).filter_map(std::future::ready);
         let patience = PATIENCE + Duration::from_secs(size / SLOWEST_PARSING);
-        let (holder, (hash, size)) = timeout(patience, answers.next()).await.ok()??;
+        let found = timeout(patience, answers.next()).await.ok().flatten();
         drop(answers);
-        self.files.obtain(hash, size, &sources.preferring(holder)).await
+        let ((hash, size), sources) = match found {
+            Some((holder, named)) => (named, sources.preferring(holder)),
+            None if is_heard.load(Relaxed) => return None,
+            None => self.lender(text, readers).await?,
+        };
+        let file = self.files.obtain(hash, size, &sources).await?;
+        let mut fetched = self.fetched.lock();
+        fetched.retain(|entry| entry.0 != text);
+        fetched.push_front((text, file.named()));
+        fetched.truncate(MOST_FORMS);
+        Some(file)
+    }
+
+    /// The first of the `readers` that has the typed form of a file.
+    async fn lender(&self, text: Digest, readers: &[SocketAddr]) -> Option<(Named, Sources)> {
+        let ask = async |&reader: &SocketAddr| {
+            let named = calls::ask(&self.endpoint, reader, &Lend(text), PATIENCE).await??;
+            Some((named, Sources { others: vec![reader], ..Sources::default() }))
+        };
+        FuturesUnordered::from_iter(readers.iter().map(ask)).filter_map(std::future::ready).next().await
+    }
+
+    fn in_use(&self, text: &Digest) -> Option<Named> {
+        let named = self.fetched.lock().iter().find(|entry| entry.0 == *text)?.1;
+        self.files.in_use(&named.0).map(|_| named)
     }
 
     /// The files whose typed forms are here.
