@@ -457,7 +457,7 @@ fn note_retry(node: &Node, run: RunId, admitted: &Attempt, next: &Attempt) {
 
 /// Hands in an answer, in line with its point's `neighbours`. Those come with the attempt that has found it.
 async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighbours, Attempt)>) {
-    let rates = answer.rates.clone();
+    let (rates, has_chosen) = (answer.rates.clone(), answer.predictors.is_some());
     let Some((answer, apart)) = store_apart(node, run, answer).await else { return };
     let make = move || match (records::answer(&answer, apart)?, neighbours) {
         (answer, Some((neighbours, attempt))) => neighbours.smooth(&answer, &attempt),
@@ -465,7 +465,10 @@ async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighb
     };
     match blocking(make).await {
         Some(answer) => record(node, run, ledger::Verdict::Answer(answer), &rates).await,
-        None => report_spoilt(node, run).await,
+        None => return report_spoilt(node, run).await,
+    }
+    if !has_chosen && let Some(kept) = records::attempt(&run.attempt).and_then(|it| it.wanted_predictors()) {
+        Box::pin(node.anchors.replace_lost_copies(&node.ledger, run, kept)).await;
     }
 }
 

@@ -100,7 +100,8 @@ impl Office {
         history.complete(&mut queues, |fit| state.is_open(fit), now);
         let mut damaged = state.damaged_runs();
         history.time_vacancies(&mut damaged, now);
-        if damaged.is_empty() && queues.iter().all(|queue| queue.jobs.is_empty()) {
+        let is_calm = || damaged.is_empty() && state.members().all(|it| !self.is_silent(it.peer.id, now));
+        if queues.iter().all(|queue| queue.jobs.is_empty()) && (queues.is_empty() || is_calm()) {
             return Vec::new();
         }
         let (mut nodes, absent) = (state.nodes(), state.absent(stamp));
@@ -122,6 +123,12 @@ impl Office {
         admit(nodes, &absent, queues, &cuts)
     }
 
+    /// See [`Node::is_silent`].
+    fn is_silent(&self, member: MemberId, now: Instant) -> bool {
+        let timeout = self.context.config.failure_timeout;
+        now - self.began > timeout && !self.detector.lock().has_heard_within(member, timeout, now)
+    }
+
     /// The nodes as possible heirs. Those of a rarer build get no new runs, but they must finish the ones that they have.
     fn of_any_build(&self, nodes: &[Node], now: Instant) -> Vec<Node> {
         let detector = self.detector.lock();
@@ -133,6 +140,7 @@ impl Office {
 
     /// Fills in what only the leader knows of the nodes. Returns whether some that do not answer may yet do so.
     fn describe(&self, nodes: &mut [Node], history: &mut History, now: Instant) -> bool {
+        nodes.iter_mut().for_each(|node| node.is_silent = self.is_silent(node.peer.id, now));
         let detector = self.detector.lock();
         nodes.iter_mut().for_each(|node| node.answering &= detector.is_answering(node.peer.id, now));
         let healths = Vec::from_iter(nodes.iter().map(|node| detector.health(node.peer.id)));

@@ -1,13 +1,15 @@
 //! The predictors that fits keep between their evaluations. They are too large for the ledger, and losing them costs only
 //! time.
 //!
-//! The evaluation that chooses them is an *anchor*. The node that gets its verdict writes the predictors to its disk, and
-//! has two of the dataset's holders take a copy, or three if its disk is full. The answer lists those three. A node that runs a later evaluation fetches them once, through
-//! its gang, and keeps a copy too. If none can be had, the evaluation starts again and chooses its own.
+//! The evaluation that chooses them is an *anchor*. The node that gets its verdict writes the predictors to its disk, and has the
+//! dataset's holders take copies until there are three. The answer lists where they are. A node that runs a later evaluation fetches
+//! them once, through its gang, and keeps a copy too. If none can be had, the evaluation starts again and chooses its own.
 //!
 //! For a wide gang or a large dataset, that file has only the labels of the predictors' [`pieces`].
 
 mod pieces;
+mod spread;
+mod upkeep;
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -16,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
 use ledger::{Caller, Ledger, OwnerId, Role, Run, RunId};
@@ -25,9 +27,11 @@ use likelihood::{Attempt, Cached, Predictors, Problem};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use transport::{Endpoint, Peer};
 
+use self::spread::{Spread, Targets};
+use self::upkeep::Tended;
 use super::calls::{self, Question, Service};
 use super::datasets::{Datasets, File, Named};
 use super::{blocking, host, records};
@@ -39,6 +43,11 @@ const MOST_FILES: u64 = 1_024;
 /// The most bytes that a file of predictors may have.
 const LONGEST: u64 = MOST_BYTES / 4;
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// After this long without an answer, one more node is asked to take a copy.
+const NEXT_TAKER: Duration = Duration::from_millis(500);
+/// Those that may have a file are asked for it three at a time, this far apart. After so many such pauses, all the rest are.
+const FURTHER_SOURCES: Duration = Duration::from_millis(200);
+const MOST_PAUSES: usize = 5;
 
 /// The answer to either is the file, if the node then has it.
 #[derive(Serialize, Deserialize)]
@@ -53,13 +62,13 @@ impl Question for Ask {
 }
 
 /// The predictors that a problem's last run had. They stay with the problem, and so give way when memory is short. Their
-/// checksum is taken again for each run.
+/// checksum is taken again for each run. They come with the name of their file, since that changes with the holders of any pieces.
 #[derive(Default)]
-struct Decoded(Mutex<Option<Arc<Predictors>>>);
+struct Decoded(Mutex<Option<(Option<Named>, Arc<Predictors>)>>);
 
 impl Cached for Decoded {
     fn heap_bytes(&self) -> usize {
-        self.0.lock().as_deref().map_or(0, Predictors::heap_bytes)
+        self.0.lock().as_ref().map_or(0, |(_, predictors)| predictors.heap_bytes())
     }
 }
 
@@ -79,6 +88,8 @@ struct Kept {
     checksum: u64,
     owner: OwnerId,
     file: File,
+    /// Only on the node that sees to the copies of a fit's pieces.
+    tended: Option<Tended>,
 }
 
 impl Anchors {
@@ -92,27 +103,25 @@ impl Anchors {
     }
 
     /// Stores the predictors that a run has chosen, and returns the nodes that have them.
-    pub async fn store(&self, ledger: &Ledger, run: &Run, predictors: Predictors) -> Vec<SocketAddr> {
-        let predictors = match predictors.labels() {
-            None => predictors,
-            Some(labels) => match self.keep_pieces(ledger, run, labels).await {
-                Some(labels) => predictors.in_pieces(labels),
-                None => return Vec::new(),
-            },
-        };
+    pub async fn store(&self, ledger: &Ledger, run: &Run, mut predictors: Predictors) -> Vec<SocketAddr> {
+        let status = OptionFuture::from(predictors.labels().map(|_| pieces::status(ledger, run)));
+        let (status, near) = tokio::join!(status, holders_of_dataset(ledger, run));
+        let mut far = Vec::new();
+        if let Some((labels, status)) = predictors.labels().zip(status.as_ref()) {
+            let spread = Spread::new(status.as_ref(), run, labels.len());
+            let Some(labels) = self.keep_pieces((ledger, run), &spread, labels).await else {
+                return Vec::new();
+            };
+            (far, predictors) = (spread.far(labels.len()), predictors.in_pieces(labels));
+        }
         let (checksum, predictors) = blocking(move || (predictors.checksum(), predictors)).await;
         let Some(file) = self.write(move || postcard::to_stdvec(&predictors)).await else {
             return Vec::new();
         };
-        // The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
-        let first = timeout(TIMEOUT, ledger.file_of(&run.dataset, 0)).await.ok().and_then(Result::ok);
-        let first = first.as_ref().unwrap_or(&run.dataset);
-        let targets = timeout(TIMEOUT, ledger.upload_targets(first.hash)).await;
-        let targets = targets.ok().and_then(Result::ok).map(|(targets, _)| targets).unwrap_or_default();
-        let team = targets.iter().take(ledger::COPIES);
-        let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
-        let all = team.chain(first.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address);
-        self.share(checksum, run.owner, &file, all).await
+        let holders = self.share(checksum, run.owner, &file, Targets { near, far }).await;
+        let tended = status.map_or(Tended::Whole, |status| Tended::now(status.as_ref()));
+        self.with_tended(checksum, |it| *it = Some(tended));
+        holders
     }
 
     async fn write(
@@ -124,20 +133,44 @@ impl Anchors {
         Some(self.datasets.publish(blocking(write).await.ok()?).await)
     }
 
-    /// Keeps a file, and has the further copies taken by the first of the `others`. Returns the nodes that have it.
-    async fn share(
+    /// Keeps a file, and has copies of it taken. Returns the nodes that have it or are about to, this one first.
+    async fn share(&self, checksum: u64, owner: OwnerId, file: &File, targets: Targets) -> Vec<SocketAddr> {
+        let (me, Targets { near, far }) = (self.endpoint.me().address, targets);
+        let mut holders = Vec::from_iter(self.keep(checksum, owner, file).then_some(me));
+        let near = near.into_iter().unique().filter(|&it| it != me).take(2 * ledger::COPIES).collect_vec();
+        let mut untried = near.iter().map(|&to| self.copy(to, (checksum, owner), file));
+        let mut copies: FuturesUnordered<_> = untried.by_ref().take(ledger::COPIES - holders.len()).collect();
+        while holders.len() < ledger::COPIES && !copies.is_empty() {
+            match timeout(NEXT_TAKER, copies.next()).await {
+                Ok(Some(Some(holder))) => holders.push(holder),
+                _ => copies.extend(untried.next()),
+            }
+        }
+        // In the order of the targets, so that the same holders make the same label.
+        holders.sort_by_key(|holder| near.iter().position(|it| it == holder));
+        for to in far {
+            if !holders.is_empty() && !holders.contains(&to) && to != me {
+                let (this, file) = (self.clone(), file.clone());
+                tokio::spawn(async move {
+                    if this.copy(to, (checksum, owner), &file).await.is_none() {
+                        this.copy(to, (checksum, owner), &file).await;
+                    }
+                });
+                holders.push(to);
+            }
+        }
+        holders
+    }
+
+    /// Returns the node, if it has taken the copy.
+    async fn copy(
         &self,
-        checksum: u64,
-        owner: OwnerId,
+        to: SocketAddr,
+        (checksum, owner): (u64, OwnerId),
         file: &File,
-        others: impl Iterator<Item = SocketAddr>,
-    ) -> Vec<SocketAddr> {
+    ) -> Option<SocketAddr> {
         let from = self.endpoint.me().address;
-        let own = self.keep(checksum, owner, file).then_some(from);
-        let others = others.unique().filter(|&other| other != from).take(ledger::COPIES - own.iter().len());
-        let take = || Ask::Take { checksum, owner, file: file.named(), from };
-        let copy = async |to| self.ask(to, take()).await.map(|_| to);
-        join_all(others.map(copy)).await.into_iter().flatten().chain(own).collect()
+        self.ask(to, Ask::Take { checksum, owner, file: file.named(), from }).await.map(|_| to)
     }
 
     /// Gives an attempt the predictors that it wants, if any. Returns false if they are lost.
@@ -150,14 +183,15 @@ impl Anchors {
         let decoded = problem.cached(|_| true, Decoded::default);
         let last = decoded.0.lock().take();
         let Some(likelihood::Wanted { seq, checksum }) = attempt.wanted_predictors() else { return Ok(true) };
+        let named = || self.find(checksum).map(|file| file.named());
         let mut supply = |predictors: Arc<Predictors>| {
             // Each run fetches its pieces anew, and so takes their checksums again.
             let unfetched = predictors.labels().map(|labels| Arc::new(predictors.in_pieces(labels.to_vec())));
             let is_wanted = attempt.supply_predictors(unfetched.unwrap_or_else(|| predictors.clone()));
-            *decoded.0.lock() = is_wanted.then_some(predictors);
+            *decoded.0.lock() = is_wanted.then(|| (named(), predictors));
             is_wanted
         };
-        if last.filter(|_| self.find(checksum).is_some()).is_some_and(&mut supply) {
+        if last.is_some_and(|(file, last)| file.is_some() && file == named() && supply(last)) {
             return Ok(true);
         }
         let is_wanted = |predictors: &Predictors| predictors.checksum() == checksum;
@@ -166,14 +200,11 @@ impl Anchors {
         }
         let anchor = ledger.evaluation(&owner_of(run), run.fit, seq, Duration::ZERO).await?;
         let gang = run.survivors();
-        for sources in
-            [records::holders_of_predictors(&anchor), gang.iter().map(|peer| peer.address).collect()]
-        {
-            if let Some(predictors) = self.read_from((checksum, run.owner), sources, &gang, is_wanted).await {
-                return Ok(supply(predictors.into()));
-            }
-        }
-        Ok(false)
+        let sources = records::holders_of_predictors(&anchor).into_iter();
+        let sources = sources.chain(gang.iter().map(|peer| peer.address)).unique().collect();
+        let leaves = |node| pieces::is_gone(ledger, run.run, node);
+        let predictors = self.read_from((checksum, run.owner), (sources, leaves), &gang, is_wanted).await;
+        Ok(predictors.is_some_and(|it| supply(it.into())))
     }
 
     /// What this node keeps under a checksum, if that is sound.
@@ -186,16 +217,26 @@ impl Anchors {
     }
 
     /// The same from one of the `sources`, or through the rest of a `gang` that fetches it too. This node keeps a copy.
-    async fn read_from<T: DeserializeOwned + Send + 'static>(
+    /// A source is waited for only until it `leaves`.
+    async fn read_from<T: DeserializeOwned + Send + 'static, F: Future<Output = ()>>(
         &self,
         (checksum, owner): (u64, OwnerId),
-        sources: Vec<SocketAddr>,
+        (sources, leaves): (Vec<SocketAddr>, impl Fn(SocketAddr) -> F),
         gang: &[Peer],
         is_sound: impl Fn(&T) -> bool,
     ) -> Option<T> {
-        // All are asked at once, so that a silent one delays nothing.
-        let has = |to| async move { Some((to, self.ask(to, Ask::Has { checksum }).await?)) };
-        let mut offers: FuturesUnordered<_> = sources.iter().copied().map(has).collect();
+        // Several are asked at once, so that a silent one delays nothing.
+        let leaves = &leaves;
+        let has = |(nth, to): (usize, SocketAddr)| async move {
+            if nth >= ledger::COPIES {
+                sleep(FURTHER_SOURCES * (nth / ledger::COPIES).min(MOST_PAUSES) as u32).await;
+            }
+            tokio::select! {
+                named = self.ask(to, Ask::Has { checksum }) => Some((to, named?)),
+                () = leaves(to) => None,
+            }
+        };
+        let mut offers: FuturesUnordered<_> = sources.iter().copied().enumerate().map(has).collect();
         // The first to answer may fall silent too, and another is then asked beside it.
         let after =
             |first| [first].iter().chain(&sources).copied().unique().take(ledger::COPIES).collect_vec();
@@ -235,8 +276,9 @@ impl Anchors {
     /// Returns whether there was room on the disk. On a full one the file is in memory, which it would keep from runs.
     fn keep(&self, checksum: u64, owner: OwnerId, file: &File) -> bool {
         let mut files = self.files.lock();
+        let tended = files.iter().find(|old| old.checksum == checksum).and_then(|old| old.tended.clone());
         files.retain(|old| (old.checksum, old.owner) != (checksum, owner));
-        files.push_front(Kept { checksum, owner, file: file.clone() });
+        files.push_front(Kept { checksum, owner, file: file.clone(), tended });
         files.retain(|it| it.file.may_idle());
         let least = MOST_BYTES / (host::open_files() / 16).clamp(1, MOST_FILES);
         let charge = |it: &Kept| (it.owner, it.file.named().1.max(least));
@@ -254,6 +296,17 @@ async fn decode<T: DeserializeOwned + Send + 'static>(file: File) -> Option<T> {
         postcard::from_bytes(&bytes).ok()
     };
     blocking(read).await
+}
+
+/// And then the run's members. The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
+async fn holders_of_dataset(ledger: &Ledger, run: &Run) -> Vec<SocketAddr> {
+    let first = timeout(TIMEOUT, ledger.file_of(&run.dataset, 0)).await.ok().and_then(Result::ok);
+    let first = first.as_ref().unwrap_or(&run.dataset);
+    let targets = timeout(TIMEOUT, ledger.upload_targets(first.hash)).await;
+    let targets = targets.ok().and_then(Result::ok).map(|(targets, _)| targets).unwrap_or_default();
+    let team = targets.iter().take(ledger::COPIES);
+    let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
+    team.chain(first.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address).collect()
 }
 
 fn owner_of(run: &Run) -> Caller {

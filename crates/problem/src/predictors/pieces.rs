@@ -60,6 +60,11 @@ pub struct Label {
 }
 
 impl Label {
+    /// The same piece, on other nodes.
+    pub fn with_holders(&self, holders: Vec<SocketAddr>) -> Self {
+        Self { holders, ..self.clone() }
+    }
+
     /// How many blocks it has.
     pub fn count(&self) -> usize {
         self.blocks.iter().map(Range::len).sum()

@@ -263,9 +263,13 @@ impl<'a> Cluster<'a> {
         let mut gang = self.best_connected(open, queue, width, footprint(&job.demand, width));
 
         // A gang goes at the pace of its slowest member, so it is widened only while that makes it faster, or lets it last.
+        // Work that starts again finds its share in use by those who lost less, and by their heirs. It joins them, with less to do there.
+        let joins_in = job.has_started && job.demand.takes_shares && access == Access::Anywhere;
+        let pace =
+            |i| if joins_in { self.pace_beside(i, 0, gang.len()) } else { self.pace(i, queue, gang.len()) };
         let (mut room, mut slowest, mut best) = (u64::MAX, u64::MAX, None);
         for (&i, width) in gang.iter().zip(1..) {
-            (room, slowest) = (room.min(room_on(i)), slowest.min(self.pace(i, queue, gang.len())));
+            (room, slowest) = (room.min(room_on(i)), slowest.min(pace(i)));
             if width >= narrowest && room >= footprint(&job.demand, width) {
                 let pace = if job.forced.is_some() { 1 } else { slowest };
                 let lasts = width >= job.narrowest_that_lasts();
@@ -338,11 +342,15 @@ impl<'a> Cluster<'a> {
 
     /// How fast a new run of a fit would go on a node, in thousandths of a worker.
     fn pace(&self, i: usize, queue: &Queue, width: usize) -> u64 {
+        // Light runs spread out, so each counts in full for another.
+        let runs = if queue.want.is_light() { self.nodes[i].runs.len() } else { self.weight_of_runs(i) };
+        self.pace_beside(i, runs + usize::from(self.is_kept_from(i, queue)), width)
+    }
+
+    /// The same beside a `load` of so many runs.
+    fn pace_beside(&self, i: usize, load: usize, width: usize) -> u64 {
         let node = &self.nodes[i];
         let speed = node.speed / if node.is_distant && width > 1 { DISTANCE_PENALTY } else { 1.0 };
-        // Light runs spread out, so each counts in full for another.
-        let runs = if queue.want.is_light() { node.runs.len() } else { self.weight_of_runs(i) };
-        let load = runs + usize::from(self.is_kept_from(i, queue));
         (1e3 * speed * node.threads as f64 / (load + 1) as f64) as u64
     }
 

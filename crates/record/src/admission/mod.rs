@@ -17,6 +17,7 @@
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
 //! | `turns` | which long runs may give their memory up to a short evaluation |
+//! | `splits` | which runs start again at once when a large part of the cluster falls silent |
 //! | `heirs` | who takes over from a member that has gone |
 //! | `history`, `health`, `rates` | what the leader has seen of the fits and of the nodes, beyond the record |
 
@@ -33,6 +34,7 @@ mod roster;
 mod shares;
 #[cfg(test)]
 mod simulation;
+mod splits;
 #[cfg(test)]
 mod tests;
 mod trials;
@@ -87,6 +89,8 @@ pub struct Node {
     pub yielding: Vec<(RunId, u64)>,
     /// A quiet node is in no new gang, but its memory still counts against a refusal.
     pub answering: bool,
+    /// Whether it has been silent for a whole failure timeout. Only if many are, are they still members.
+    pub is_silent: bool,
     /// A [sick](Health::is_sick) node is in no gang that can do without it.
     pub is_sick: bool,
     /// One, unless it is much slower than the others.
@@ -192,6 +196,7 @@ impl Node {
             runs,
             preparing,
             answering: true,
+            is_silent: false,
             is_sick: false,
             speed: 1.0,
             throughput: 1.0,
@@ -268,6 +273,7 @@ struct Claim {
 pub fn admit(mut nodes: Vec<Node>, absent: &Absent, mut queues: Vec<Queue>, cuts: &Cuts) -> Vec<Decision> {
     let capacities = Capacities::of(&nodes);
     let roster = Roster { present: &capacities, absent };
+    let mut decisions = splits::recall(&mut queues, &mut nodes);
     nodes.retain(|node| node.answering);
     if nodes.is_empty() {
         return Vec::new();
@@ -282,7 +288,7 @@ pub fn admit(mut nodes: Vec<Node>, absent: &Absent, mut queues: Vec<Queue>, cuts
         seats,
     };
     let mut claims = Vec::from_iter(queues.into_iter().zip(shares).zip(seats).map(claim));
-    let mut decisions = recall(&mut claims, &mut nodes, &capacities);
+    decisions.extend(recall(&mut claims, &mut nodes, &capacities));
 
     let mut cluster = Cluster::new(nodes, &claims, cuts);
     let mut held_by = BTreeMap::<OwnerId, usize>::new();

@@ -35,7 +35,10 @@ pub fn settle(shares: &mut [Share], queues: &[Queue], nodes: &[Node]) -> Vec<Vec
         let (queue, ratio) = (&queues[i], survivors[i].len() as f64 / fair[i] as f64);
         let goes_point_by_point = queue.submitted > 0 && queue.unfinished <= 1;
         let is_too_wide = queue.is_measured && survivors[i].len() > queue.want.useful;
+        // Otherwise its members get other sites anyway.
+        let is_nearly_whole = NEAR * survivors[i].len() as f64 >= queue.last_gang.len() as f64;
         goes_point_by_point
+            && is_nearly_whole
             && !is_too_wide
             && queue.last_gang.len() >= WIDE
             && ratio.max(ratio.recip()) <= NEAR

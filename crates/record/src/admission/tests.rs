@@ -757,3 +757,45 @@ fn a_place_among_each_nodes_runs_is_kept_for_a_gang_that_waits() {
     };
     assert_eq!([[16, 14], [16, 15], [15, 15]].map(decide), [vec![(1, 1)], vec![], vec![(0, 2)]]);
 }
+
+/// Six analysts have gangs of 41 on 250 nodes, of this `age`. Returns how many are recalled, and the widths of those that start.
+fn after_a_split(age: u64, is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usize>) {
+    let mut nodes = nodes(250);
+    let mut queues = Vec::from_iter((0..6).map(|fit| Queue { owner: fit, ..begun(sized(fit, 110, 60, 99)) }));
+    for ((queue, gang), run) in queues.iter_mut().zip(nodes.chunks_mut(41)).zip(1..) {
+        occupy(gang, queue, run, GIB);
+        (queue.running[0].age, queue.submitted) = (age, 9);
+        queue.last_gang = gang.iter().map(|node| node.peer.id).collect();
+    }
+    for (_, node) in nodes.iter_mut().enumerate().filter(|(nth, _)| is_silent(*nth)) {
+        (node.answering, node.is_silent) = (false, true);
+    }
+    let decisions = admit(nodes, &Absent::default(), queues, &Cuts::new());
+    let width = |it: &Decision| if let Decision::Start { gang, .. } = it { Some(gang.len()) } else { None };
+    let recalled = decisions.iter().filter(|it| matches!(it, Decision::Recall(_)));
+    (recalled.count(), decisions.iter().filter_map(width).collect())
+}
+
+#[test]
+fn young_runs_start_again_on_their_shares_of_what_a_split_leaves() {
+    for is_silent in [|nth| nth % 2 == 0, |nth| nth % 16 < 8, |nth| nth % 41 < 4 + 6 * (nth / 41)] {
+        let (recalled, widths) = after_a_split(7_000, is_silent);
+        assert!(recalled == 6 && widths.len() == 6 && widths.iter().all(|&it| it >= 18), "{widths:?}");
+    }
+}
+
+#[test]
+fn old_runs_await_the_eviction_and_the_loss_of_a_rack_is_repaired() {
+    assert_eq!(after_a_split(60_000, |nth| nth % 2 == 0), (0, vec![]));
+    assert_eq!(after_a_split(7_000, |nth| nth % 16 == 0), (0, vec![]));
+}
+
+#[test]
+fn work_that_starts_again_has_its_whole_share_though_others_use_some_of_it() {
+    let (mut nodes, mut other) = (nodes(40), sized(1, 110, 60, 99));
+    occupy(&mut nodes[..27], &mut other, 1, GIB);
+    other.running[0].age = 60_000;
+    let mut again = Queue { owner: 2, ..begun(sized(2, 110, 60, 99)) };
+    again.jobs[0].demand.takes_shares = true;
+    assert_eq!(widths(nodes, vec![other, again]), [20]);
+}
