@@ -1,7 +1,8 @@
-"""Half the zones fall silent under a fit on a wide gang, and the rest keep the quorum and the dataset. The point under way waits for the
-eviction, is repaired, finds a piece of the fit's predictors missing, and only then starts again.
+"""Half the zones fall silent under a fit on a wide gang, and the rest keep the quorum and the dataset. The point under
+way waits for the eviction, is repaired, finds a piece of the fit's predictors missing, and only then starts again.
 
-Each piece was on three neighbours in the gang, so half the cluster all but surely took one. On 250 machines that cost waits of 38 to 91 s.
+Each piece was on three neighbours in the gang, so half the cluster all but surely took one. On 250 machines that cost
+waits of 38 to 91 s.
 
 A right program keeps the predictors. It also replaces the lost copies, so they outlive a second loss.
 """
@@ -30,7 +31,7 @@ def settled_status(cluster, door, count):
 
 
 def worst_half(cluster, status, gang):
-    """The nodes of the half of the zones that takes most runs of three neighbours, and leaves a quorum and the dataset."""
+    """The half of the zones that takes most runs of three neighbours, and leaves a quorum and the dataset."""
     zone = {cluster.urls.index(node["url"]): node["zone"] for node in status["nodes"]}
     voters = [node["zone"] for node in status["nodes"] if node["id"] in status["voters"]]
     holders = {zone[node] for node in zone if copies(cluster)[node]}

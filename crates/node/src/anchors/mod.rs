@@ -7,6 +7,7 @@
 //!
 //! For a wide gang or a large dataset, that file has only the labels of the predictors' [`pieces`].
 
+mod nodes;
 mod pieces;
 mod spread;
 mod upkeep;
@@ -21,17 +22,17 @@ use futures_util::StreamExt;
 use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesUnordered;
 use itertools::Itertools;
-use ledger::{Caller, Ledger, OwnerId, Role, Run, RunId};
+use ledger::{Ledger, OwnerId, Run, RunId, Status};
 use likelihood::pieces::Piece;
 use likelihood::{Attempt, Cached, Predictors, Problem};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use transport::{Endpoint, Peer};
 
+use self::nodes::{TIMEOUT, holders_of_dataset, owner_of};
 use self::spread::{Spread, Targets};
-use self::upkeep::Tended;
 use super::calls::{self, Question, Service};
 use super::datasets::{Datasets, File, Named};
 use super::{blocking, host, records};
@@ -42,7 +43,6 @@ const MOST_BYTES: u64 = 256 << 20;
 const MOST_FILES: u64 = 1_024;
 /// The most bytes that a file of predictors may have.
 const LONGEST: u64 = MOST_BYTES / 4;
-const TIMEOUT: Duration = Duration::from_secs(3);
 /// After this long without an answer, one more node is asked to take a copy.
 const NEXT_TAKER: Duration = Duration::from_millis(500);
 /// Those that may have a file are asked for it three at a time, this far apart. After so many such pauses, all the rest are.
@@ -92,6 +92,26 @@ struct Kept {
     tended: Option<Tended>,
 }
 
+/// How a node has [seen to](upkeep) the copies of some predictors.
+#[derive(Clone)]
+enum Tended {
+    /// They are not in pieces, so every reader keeps a copy of all.
+    Whole,
+    InPieces {
+        looked: Instant,
+        renewed: Instant,
+        /// The number of members, and the voters, that the copies were spread for. Nothing if that failed.
+        cluster: Option<(usize, Vec<SocketAddr>)>,
+    },
+}
+
+impl Tended {
+    fn now(status: Option<&Status>) -> Self {
+        let cluster = status.map(|it| (it.members.len(), it.voters.clone()));
+        Self::InPieces { looked: Instant::now(), renewed: Instant::now(), cluster }
+    }
+}
+
 impl Anchors {
     pub fn start(endpoint: Endpoint, datasets: Arc<Datasets>) -> Self {
         let anchors = Self { endpoint, datasets, files: Arc::default(), waiting: Arc::default() };
@@ -104,7 +124,7 @@ impl Anchors {
 
     /// Stores the predictors that a run has chosen, and returns the nodes that have them.
     pub async fn store(&self, ledger: &Ledger, run: &Run, mut predictors: Predictors) -> Vec<SocketAddr> {
-        let status = OptionFuture::from(predictors.labels().map(|_| pieces::status(ledger, run)));
+        let status = OptionFuture::from(predictors.labels().map(|_| nodes::status(ledger, run)));
         let (status, near) = tokio::join!(status, holders_of_dataset(ledger, run));
         let mut far = Vec::new();
         if let Some((labels, status)) = predictors.labels().zip(status.as_ref()) {
@@ -202,7 +222,7 @@ impl Anchors {
         let gang = run.survivors();
         let sources = records::holders_of_predictors(&anchor).into_iter();
         let sources = sources.chain(gang.iter().map(|peer| peer.address)).unique().collect();
-        let leaves = |node| pieces::is_gone(ledger, run.run, node);
+        let leaves = |node| nodes::is_gone(ledger, run.run, node);
         let predictors = self.read_from((checksum, run.owner), (sources, leaves), &gang, is_wanted).await;
         Ok(predictors.is_some_and(|it| supply(it.into())))
     }
@@ -296,21 +316,6 @@ async fn decode<T: DeserializeOwned + Send + 'static>(file: File) -> Option<T> {
         postcard::from_bytes(&bytes).ok()
     };
     blocking(read).await
-}
-
-/// And then the run's members. The dataset's team is well spread. Without a leader to name it, the holders that the run knows will do.
-async fn holders_of_dataset(ledger: &Ledger, run: &Run) -> Vec<SocketAddr> {
-    let first = timeout(TIMEOUT, ledger.file_of(&run.dataset, 0)).await.ok().and_then(Result::ok);
-    let first = first.as_ref().unwrap_or(&run.dataset);
-    let targets = timeout(TIMEOUT, ledger.upload_targets(first.hash)).await;
-    let targets = targets.ok().and_then(Result::ok).map(|(targets, _)| targets).unwrap_or_default();
-    let team = targets.iter().take(ledger::COPIES);
-    let team = team.clone().unique_by(|member| member.zone()).chain(team).map(|member| member.peer);
-    team.chain(first.sources.iter().copied()).chain(run.survivors()).map(|peer| peer.address).collect()
-}
-
-fn owner_of(run: &Run) -> Caller {
-    Caller { owner: run.analyst.clone(), role: Role::Analyst }
 }
 
 /// Which file must go, if any. Each has an owner and its bytes, and the most recently used is first.

@@ -3,7 +3,6 @@
 //! The node that has saved an answer from kept pieces sees to that, if the cluster has changed. It has a holder of each piece share it
 //! again, and then hands out a new file of labels. That has the same checksum, which leaves the holders out.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -14,9 +13,10 @@ use likelihood::pieces::Label;
 use likelihood::{Predictors, Wanted};
 use tokio::time::Instant;
 
-use super::pieces::{Keep, status};
+use super::nodes::{owner_of, status};
+use super::pieces::Keep;
 use super::spread::Spread;
-use super::{Anchors, owner_of};
+use super::{Anchors, Tended};
 use crate::records;
 
 /// A fit's node asks whether the cluster has changed at most once in this time.
@@ -24,26 +24,6 @@ const BETWEEN_LOOKS: Duration = Duration::from_secs(5);
 /// A holder that has restarted has lost its copies, and the number of members does not show that. So they are renewed this often anyway.
 const BETWEEN_RENEWALS: Duration = Duration::from_secs(300);
 const LABELS_AT_ONCE: usize = 8;
-
-/// How a node has seen to the copies of some predictors.
-#[derive(Clone)]
-pub(super) enum Tended {
-    /// They are not in pieces, so every reader keeps a copy of all.
-    Whole,
-    InPieces {
-        looked: Instant,
-        renewed: Instant,
-        /// The number of members, and the voters, that the copies were spread for. Nothing if that failed.
-        cluster: Option<(usize, Vec<SocketAddr>)>,
-    },
-}
-
-impl Tended {
-    pub fn now(status: Option<&Status>) -> Self {
-        let cluster = status.map(|it| (it.members.len(), it.voters.clone()));
-        Self::InPieces { looked: Instant::now(), renewed: Instant::now(), cluster }
-    }
-}
 
 impl Anchors {
     /// To be called once a `run` has ended that read these predictors.
