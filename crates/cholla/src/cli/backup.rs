@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use api::client::Client;
 use api::{Code, Error};
-use ledger::{Inventory, LEDGER_FILE, Lineage};
+use ledger::{Digest, Inventory, LEDGER_FILE, Lineage};
 use node::datasets::{Disk, FOLDER, Verified};
 use serde_json::json;
 
@@ -149,8 +149,24 @@ fn is_within(path: &Path, folder: &Path) -> bool {
     existing.zip(folder.canonicalize().ok()).is_some_and(|(path, folder)| path.starts_with(folder))
 }
 
+/// The files that a restore has put in a `data` folder. They go again unless its ledger follows.
+struct Added<'a> {
+    data: &'a Path,
+    files: Vec<Digest>,
+}
+
+impl Drop for Added<'_> {
+    fn drop(&mut self) {
+        if !self.files.is_empty() && !self.data.join(LEDGER_FILE).exists() {
+            let disk = Disk::open(self.data.join(FOLDER));
+            disk.erase(&self.files);
+            disk.remove_note_if_empty();
+            drop(fs::remove_dir(self.data.join(FOLDER)));
+        }
+    }
+}
+
 fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Inventory> {
-    let mut added = Vec::new();
     let unpacked = cluster.begin_in(data, |draft, id| {
         io::copy(
             &mut fs::File::open(backup.join(LEDGER_FILE))?,
@@ -161,22 +177,17 @@ fn unpack(backup: &Path, cluster: &NewCluster, data: &Path) -> io::Result<Invent
         // Files that are there already keep their note, so the node will set them aside.
         let to = Disk::open(data.join(FOLDER)).noting(move || Some(Lineage::new(id)));
         to.remove_note_if_empty();
+        let mut added = Added { data, files: Vec::new() };
         for (hash, (id, _)) in &inventory.files {
             let file = from
                 .read(hash)
                 .ok_or_else(|| io::Error::other(format!("dataset {id} is missing or damaged")))?;
-            added.extend(Some(*hash).filter(|hash| !to.has(hash)));
+            added.files.extend(Some(*hash).filter(|hash| !to.has(hash)));
             to.save(&file)?;
         }
-        ledger::restore_backup(draft, id, &cluster.voters).map(|()| inventory)
+        ledger::restore_backup(draft, id, &cluster.voters).map(|()| (inventory, added))
     });
-    if unpacked.is_err() && !added.is_empty() && !data.join(LEDGER_FILE).exists() {
-        let disk = Disk::open(data.join(FOLDER));
-        disk.erase(&added);
-        disk.remove_note_if_empty();
-        drop(fs::remove_dir(data.join(FOLDER)));
-    }
-    unpacked
+    unpacked.map(|(inventory, _)| inventory)
 }
 
 fn require_empty(folder: &Path) -> Result<(), Error> {

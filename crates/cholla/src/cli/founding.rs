@@ -118,7 +118,7 @@ impl NewCluster {
     }
 
     /// Has `write` make the ledger's file in a draft folder. It takes its place in `data` last, so that a command which
-    /// was cut short leaves no cluster.
+    /// was cut short leaves no cluster. No other command can begin in `data` meanwhile.
     pub fn begin_in<T>(
         &self,
         data: &Path,
@@ -126,6 +126,12 @@ impl NewCluster {
     ) -> io::Result<T> {
         require_no_ledger(data)?;
         node::make_private(data)?;
+        let folder = fs::File::open(data)?;
+        if let Err(fs::TryLockError::WouldBlock) = folder.try_lock() {
+            return Err(io::Error::other("another command is making a cluster there"));
+        }
+        // Another command may have ended meanwhile.
+        require_no_ledger(data)?;
         local::withhold(data, local::OTHERS)?;
         let (draft, id) = (Draft::begin_in(data)?, ClusterId::draw());
         let written = write(draft.path(), id)?;
