@@ -110,13 +110,10 @@ class Steps:
         among_data = np.flatnonzero((self.radii[0] <= abs(places)) & (abs(places) <= self.radii[-1]))
         cells = [*among_data[[0, -1]], *np.random.default_rng(1).choice(among_data, CHECKED - 2)]
         means, variances = np.array([self._krige(places[cell]) for cell in cells]).T
-        shifts, ratios = np.abs((found[cells, 0] - means) / np.sqrt(variances)), found[cells, 1] / variances
-        # At a rim the weights reach far, so the window misses more: 0.024 standard errors, and 0.010 with 40 rings.
-        is_inside = (self.radii[:WINDOW][-1] < abs(places[cells])) & (abs(places[cells]) < self.radii[-WINDOW:][0])
-        is_close = (shifts < np.where(is_inside, 0.01, 0.1)).all()
+        shift, ratios = np.abs((found[cells, 0] - means) / np.sqrt(variances)).max(), found[cells, 1] / variances
         print(" ", answer["prediction"])
-        print(f"  means within {max(shifts):.1e} standard errors; variances {min(ratios):.5f} to {max(ratios):.5f}")
-        return bool(len(found) == len(places) and is_close and np.abs(ratios - 1).max() < 0.011)
+        print(f"  means within {shift:.1e} standard errors; variances {min(ratios):.5f} to {max(ratios):.5f}")
+        return bool(len(found) == len(places) and shift < 0.01 and np.abs(ratios - 1).max() < 0.011)
 
     def _rows(self, sites: np.ndarray) -> np.ndarray:
         coordinates = self.radii[sites // self.count, None] * self.directions[sites % self.count]
@@ -125,8 +122,10 @@ class Steps:
     def _krige(self, place: complex) -> tuple[float, float]:
         ring = int(np.searchsorted(self.radii, abs(place)))
         along = round(np.angle(place) / (2 * np.pi) * self.count)
-        rings = np.arange(max(ring - WINDOW, 0), min(ring + WINDOW, len(self.radii)))
-        places = np.arange(along - WINDOW, along + WINDOW) % self.count
+        # At a rim the weights reach much further.
+        window = WINDOW if WINDOW <= ring <= len(self.radii) - WINDOW else 2 * WINDOW
+        rings = np.arange(max(ring - window, 0), min(ring + window, len(self.radii)))
+        places = np.arange(along - window, along + window) % self.count
         rows = self._rows((self.count * rings[:, None] + places).ravel())
         sites = rows[:, 0] + 1j * rows[:, 1]
         distances = np.abs(sites - sites[:, None]), np.abs(sites - place)
