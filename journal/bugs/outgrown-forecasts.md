@@ -20,13 +20,10 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 
 ## What is open
 
-- In one run of CI, at a load of about 100 on 32 cores, the panel with an outage took 1,247 MiB of 1,232. So its case is expected to fail at times. Four more runs took 1,076 to 1,122, and four of 5f7bdd7f 1,077 to 1,135.
-  The cause is not shown. The watch has not changed since that release. A lead is that several threads each allocate something other than a `Rows` between two checkpoints.
 - Two kinds of thread have no watch: those that make records of a stored form for other members, and the tasks that add up sums. The first also start before the run's reservation has come.
   To make them wait for it could deadlock overlapping gangs. At 130 bytes a row they take under a twentieth of what the ledger has admitted the run with, and [no search](../runs/tight-nodes.md) has shown harm.
-- The tasks of an attempt with a cache of pairs have no watch, and look at the ceiling only where they note memory. With one, `likelihood/tests/ceiling.rs` failed: it stopped attempts that could have evicted.
 - A screening went without a [hold-out](../decisions/hold-outs.md) that was too large, in silence. That is [mended](screening-under-options.md).
-- A task that allocates much at once, other than a `Rows`, is seen only at its next checkpoint.
+- A task that allocates much at once, other than a `Rows` or [a tile](unwatched-tiles.md), is seen only at its next checkpoint.
 - Draws, leaving out whole sites, screening and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
   They need algorithms that work by pieces. A model in time [now has a stored form](../decisions/space-and-time.md), and its case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
 - A run gives its memory up to another analyst [only in its first half](long-run-keeps-its-memory.md).

@@ -124,7 +124,8 @@ fn for_further_workspaces(memory: u64, threads: usize) -> u64 {
 
 /// What an attempt keeps only to save time. It can make all of that again, with the same bits.
 pub trait Cache: Send + Sync {
-    /// Frees a good part of it. Returns whether there was any.
+    /// Frees a good part of it. Returns whether there was any. A task may call it at any [glance](watch::glance), so what is in
+    /// use must stay, and no task may glance while it holds a lock that this takes.
     fn evict(&self) -> bool;
 }
 
@@ -223,9 +224,7 @@ impl Allowance {
     /// Runs a task, which is stopped if the node reaches its ceiling while the task keeps more. Then all of the attempt is.
     pub fn watching<T>(self: &Arc<Self>, task: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
         WATCHED.set(Some(self.clone()));
-        // A glance cannot evict, so it would stop an attempt that has a cache and can go on.
-        let may_glance = self.pool.ceiling.is_glanced_at && self.cache.get().is_none();
-        let own = may_glance.then(|| self.clone() as Arc<dyn Watch>);
+        let own = self.pool.ceiling.is_glanced_at.then(|| self.clone() as Arc<dyn Watch>);
         let watched = || watch::unless_outgrown(|| watch::under(own, task));
         let task = || watched().unwrap_or_else(|| Err(*self.stopped.get_or_init(|| Failure::Memory)));
         let outcome = catch_unwind(AssertUnwindSafe(|| self.check().and_then(|()| task())));
@@ -273,12 +272,12 @@ impl Allowance {
     }
 }
 
-/// For what a task takes without noting it. The cache is left alone, since the task may be in the middle of using it.
+/// For what a task takes without noting it. The cache gives way first.
 impl Watch for Allowance {
     fn allows(&self, bytes: u64) -> bool {
         let Ceiling { bytes: ceiling, least_blamed, .. } = self.pool.ceiling;
         let failure = (self.admitted.max(self.held() + bytes) >= least_blamed
-            && self.pool.is_above(ceiling.saturating_add(self.pool.leeway()).saturating_sub(bytes)))
+            && self.stays_above(ceiling.saturating_add(self.pool.leeway()).saturating_sub(bytes)))
         .then(|| self.blame(bytes).unwrap_or(Failure::Squeezed));
         failure.map(|failure| self.stopped.get_or_init(|| failure)).is_none()
     }
@@ -379,6 +378,35 @@ mod tests {
         assert_eq!([modest.check(), greedy.check()], [Ok(()), Err(Failure::Memory)]);
         RESIDENT.store(1_800, Relaxed);
         assert_eq!(modest.check(), Err(Failure::Squeezed));
+    }
+
+    #[test]
+    fn a_task_that_notes_nothing_empties_its_cache_and_is_then_stopped() {
+        static RESIDENT: AtomicU64 = AtomicU64::new(1_000);
+        struct Half(AtomicU64);
+        impl Cache for Half {
+            fn evict(&self) -> bool {
+                let bytes = self.0.swap(0, Relaxed);
+                RESIDENT.fetch_sub(bytes, Relaxed);
+                bytes > 0
+            }
+        }
+        let resident = || RESIDENT.load(Relaxed);
+        let ceiling =
+            Ceiling { bytes: 1_000, resident, release: || (), least_blamed: 0, is_glanced_at: true };
+        let (allowance, cache) =
+            (Allowance::new(Pool::new(1_000, 1, ceiling), 1), Arc::new(Half(500.into())));
+        allowance.set_cache(Arc::downgrade(&cache) as Weak<dyn Cache>);
+        let take = |bytes| {
+            watch::expect(bytes);
+            RESIDENT.fetch_add(bytes as u64, Relaxed);
+            Ok(())
+        };
+        assert_eq!(
+            [400, 400].map(|bytes| allowance.watching(|| take(bytes))),
+            [Ok(()), Err(Failure::Memory)]
+        );
+        assert_eq!(resident(), 900);
     }
 
     #[test]

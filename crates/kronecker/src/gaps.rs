@@ -88,6 +88,7 @@ pub fn factor(
             "gap window"
         );
         sums.flops.f64 += (knots * order.pow(3) + gaps.len().pow(2) * (gaps.len() / 3 + 2 * own)) as u64;
+        graph::note_scratch(size_of::<f32>() * regression.columns.entries().len());
         blocks.push(Block { rows: gaps, layers: vec![regression.in_single()] });
     }
     let columns = Columns::new(blocks, Arc::new(Knots::single().into()));

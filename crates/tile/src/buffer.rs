@@ -1,10 +1,13 @@
 //! The memory of a tile: a cache line for its header, then its entries.
 
+use std::ops::Range;
+
 use bytemuck::{Pod, Zeroable};
+use bytes::BytesMut;
 
 use crate::slab::Block;
 pub(crate) use crate::slab::LINE;
-use crate::{PANEL, Precision, STRIP};
+use crate::{PANEL, Precision, STRIP, watch};
 
 /// The size of a tile, without padding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,27 +79,37 @@ impl Buffer {
 
     /// Copies a header and its entries.
     pub fn copy_of(bytes: &[u8]) -> Self {
-        let mut block = Block::new(bytes.len());
-        block.bytes.extend_from_slice(bytes);
-        Self(block)
+        let mut buffer = Self(Block::new(bytes.len()));
+        buffer.append(bytes);
+        buffer
     }
 
     /// Appends `len` zeros and returns them.
     pub fn grow<T: Pod>(&mut self, len: usize) -> &mut [T] {
-        let bytes = &mut self.0.bytes;
-        let (old, new) = (bytes.len(), bytes.len() + len * size_of::<T>());
-        assert!(new <= bytes.capacity(), "a buffer that moved would lose its alignment");
-        bytes.resize(new, 0);
-        bytemuck::cast_slice_mut(&mut bytes[old..])
+        let old = self.0.bytes.len();
+        self.fill(len * size_of::<T>(), |bytes, piece| bytes.resize(old + piece.end, 0));
+        bytemuck::cast_slice_mut(&mut self.0.bytes[old..])
     }
 
     pub fn append<T: Pod>(&mut self, values: &[T]) {
-        let bytes = &mut self.0.bytes;
-        assert!(
-            bytes.len() + size_of_val(values) <= bytes.capacity(),
-            "a buffer that moved would lose its alignment"
-        );
-        bytes.extend_from_slice(bytemuck::cast_slice(values));
+        let more: &[u8] = bytemuck::cast_slice(values);
+        self.fill(more.len(), |bytes, piece| bytes.extend_from_slice(&more[piece]));
+    }
+
+    /// Has `add` append the pieces of so many bytes. A large tile asks the [watch] before each further piece comes into memory.
+    #[inline]
+    fn fill(&mut self, count: usize, add: impl Fn(&mut BytesMut, Range<usize>)) {
+        let (bytes, mut done) = (&mut self.0.bytes, 0);
+        assert!(bytes.len() + count <= bytes.capacity(), "a buffer that moved would lose its alignment");
+        while done < count {
+            let filled = bytes.len() % watch::PIECE_BYTES;
+            if filled == 0 && !bytes.is_empty() {
+                watch::expect(watch::PIECE_BYTES.min(bytes.capacity() - bytes.len()));
+            }
+            let end = count.min(done + watch::PIECE_BYTES - filled);
+            add(bytes, done..end);
+            done = end;
+        }
     }
 
     pub fn set_header(&mut self, header: [u8; LINE]) {

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 const BETWEEN_GLANCES: Duration = Duration::from_millis(2);
 /// A long vector is filled in pieces of so many numbers.
 const PIECE: usize = 1 << 18;
+pub(crate) const PIECE_BYTES: usize = PIECE * size_of::<f64>();
 
 /// Judges the memory of one piece of work, on all its threads.
 pub trait Watch: Send + Sync {
@@ -84,7 +85,7 @@ pub(crate) fn zeros(count: usize) -> Vec<f64> {
     }
     let mut all = Vec::with_capacity(count);
     while all.len() < count {
-        expect(size_of::<f64>() * PIECE);
+        expect(PIECE_BYTES);
         all.resize(count.min(all.len() + PIECE), 0.0);
     }
     all
@@ -109,5 +110,20 @@ mod tests {
         let length = |count| unless_outgrown(|| under(Some(Arc::new(Room(0.into()))), || zeros(count).len()));
         assert_eq!([length(1 << 20), length(1 << 22)], [Some(1 << 20), None]);
         assert_eq!(zeros(1 << 22).len(), 1 << 22);
+    }
+
+    #[test]
+    fn so_is_a_large_tile_however_it_is_made() {
+        use crate::Dense;
+        let numbers = vec![1.0; 1 << 22];
+        let ways: [&dyn Fn(usize) -> Dense; 3] =
+            [&|count| Dense::zeros(count >> 10, 1 << 10), &Dense::carrying_zeros, &|count| {
+                Dense::carrying_numbers(&[&numbers[..count]])
+            }];
+        for make in ways {
+            let is_made =
+                |count| unless_outgrown(|| under(Some(Arc::new(Room(0.into()))), || make(count))).is_some();
+            assert_eq!([is_made(1 << 20), is_made(1 << 22)], [true, false]);
+        }
     }
 }
