@@ -3,6 +3,8 @@
 const MIB: u64 = 1 << 20;
 /// The program, its threads' stacks and small buffers, and a voter's copy of the ledger. An idle voter has 44 MiB.
 const UNCOUNTED: u64 = 48 * MIB;
+/// What a voter with links to a small gang has resident beside its runs.
+const BESIDE_RUNS: u64 = 60 * MIB;
 /// About the most that an HTTP connection holds without a reservation: a long head, or a short body and answer.
 const CONNECTION: u64 = 64 << 10;
 const MOST_CONNECTIONS: u64 = 4096;
@@ -35,6 +37,8 @@ pub struct Budget {
     pub small_lane: u64,
     /// For runs, searches and caches: all the rest.
     pub work: u64,
+    /// What a node of under 180 MiB keeps back from that, unless it is alone.
+    unreachable: u64,
 }
 
 /// A receive budget that leaves too little for the rest.
@@ -55,13 +59,16 @@ impl Budget {
         let (requests, small_lane) =
             ((memory / 24).clamp(least, MOST_FOR_REQUESTS), (memory / 32).max(least));
         let work = memory - allowance - receive - requests - small_lane;
-        Ok(Self { memory, connections, allowance, receive, requests, small_lane, work })
+        // The smallest nodes would otherwise admit a run that reaches their ceiling within its forecast.
+        let unreachable = (work + BESIDE_RUNS).saturating_sub(ceiling(memory)).min(work / 4);
+        let work = work - unreachable;
+        Ok(Self { memory, connections, allowance, receive, requests, small_lane, work, unreachable })
     }
 
     /// The same for a cluster of one, which admits no other node.
     pub fn alone(self) -> Self {
         let receive = self.receive.min(MOST_RECEIVED_ALONE);
-        Self { receive, work: self.work + self.receive - receive, ..self }
+        Self { receive, work: self.work + self.unreachable + self.receive - receive, unreachable: 0, ..self }
     }
 
     /// How many of the `threads` that it was given it has the memory for.
@@ -76,6 +83,10 @@ impl Budget {
 
     /// The resident memory at which evaluations that have outgrown their forecasts are stopped.
     pub fn ceiling(&self) -> u64 {
-        self.memory - OVERSHOOT.min(self.memory / 6)
+        ceiling(self.memory)
     }
+}
+
+fn ceiling(memory: u64) -> u64 {
+    memory - OVERSHOOT.min(memory / 6)
 }
