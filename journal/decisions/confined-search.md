@@ -42,6 +42,8 @@ An evaluation that a free search can answer must not be refused, or go to a dear
   The free search then starts as a first attempt does, and the confined misses do not count against it. A lack of memory, damage or a stuck run lifts nothing.
 - The retry is recorded as `Crowded`, and the limit is read off that record. A flag would have changed how an attempt is encoded in the ledger.
 
+A smaller evaluation is now [confined after a shortage](../bugs/towns-fill-a-node.md).
+
 So such an evaluation may check twice as many attempts. A fit does not hand the lifting on, so each of its points that chooses predictors tries a confined search first.
 Admission [allows only for a confined search](hundred-million.md#admission).
 

@@ -14,6 +14,8 @@ type Page<T> = Box<[OnceLock<Arc<T>>; PAGE]>;
 pub(super) struct Lazy<T> {
     levels: Vec<Vec<OnceLock<Page<T>>>>,
     bytes: AtomicUsize,
+    /// How many values each level has.
+    counts: Vec<AtomicUsize>,
 }
 
 impl<T: Cached> Lazy<T> {
@@ -21,7 +23,13 @@ impl<T: Cached> Lazy<T> {
     pub fn new(counts: impl Iterator<Item = usize>) -> Self {
         let pages = |count: usize| Vec::from_iter((0..count.div_ceil(PAGE)).map(|_| OnceLock::new()));
         let levels = Vec::from_iter(counts.map(pages));
-        Self { bytes: levels.iter().map(|level| size_of_val(&level[..])).sum::<usize>().into(), levels }
+        let bytes = levels.iter().map(|level| size_of_val(&level[..])).sum::<usize>().into();
+        Self { bytes, counts: levels.iter().map(|_| 0.into()).collect(), levels }
+    }
+
+    /// How many values of a level have been made.
+    pub fn count(&self, level: usize) -> usize {
+        self.counts[level].load(Relaxed)
     }
 
     #[inline]
@@ -43,6 +51,7 @@ impl<T: Cached> Lazy<T> {
         page[index % PAGE].get_or_init(|| {
             let made = make();
             self.bytes.fetch_add(size_of::<T>() + made.heap_bytes(), Relaxed);
+            self.counts[level].fetch_add(1, Relaxed);
             made
         })
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tile::{Intact, MOST_ORDER, PANEL, Sealed};
 
 use crate::lazy::Lazy;
+use crate::outlying::Outlying;
 
 /// At the first level an expansion competes with a mere 4,096 entries, which take as long as this many of its products.
 const ENTRIES_WORTH: usize = 9_000;
@@ -27,6 +28,8 @@ pub(crate) struct Moments {
     pub cuboids: Arc<Cuboids>,
     /// By level and cell. Level 0 has none, and the coarse variables are not rotated.
     pub(crate) cells: Lazy<OfCell>,
+    /// Further ones of level 1.
+    pub(crate) outlying: Outlying,
 }
 
 /// The moments of one cell.
@@ -158,7 +161,19 @@ impl Survey for SecondLevel {
 
 impl Moments {
     pub fn new(cuboids: Arc<Cuboids>) -> Self {
-        Self { cells: Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Paged::len))), cuboids }
+        let cells = Lazy::new([0].into_iter().chain(cuboids.levels.iter().map(Paged::len)));
+        Self { cells, outlying: Outlying::default(), cuboids }
+    }
+
+    /// Frees the [outlying](Outlying) ones, and returns how many.
+    pub fn evict(&self) -> usize {
+        let seal = self.expansion().checksum();
+        self.outlying.evict(|cell, it| self.is_sound(seal, (1, cell, it)))
+    }
+
+    /// Whether a cell's are still what the second computation gave, in the box that their expansions were planned for.
+    fn is_sound(&self, seal: u64, (level, cell, it): (usize, usize, &OfCell)) -> bool {
+        it.multipole.checksum() ^ seal == it.checksum && it.multipole.cuboid == *self.cuboid(level, cell)
     }
 
     pub fn expansion(&self) -> &Expansion {
@@ -182,12 +197,10 @@ impl Moments {
 }
 
 impl Intact for Moments {
-    /// Whether all that the node has are still what the second computation gave, in the boxes that their expansions were planned for.
     fn is_intact(&self) -> bool {
         let seal = self.expansion().checksum();
-        self.cells.held().all(|(level, cell, OfCell { multipole, checksum })| {
-            multipole.checksum() ^ seal == *checksum && multipole.cuboid == *self.cuboid(level, cell)
-        })
+        self.cells.held().all(|it| self.is_sound(seal, it))
+            && self.outlying.are_all(|cell, it| self.is_sound(seal, (1, cell, it)))
     }
 }
 

@@ -14,6 +14,8 @@ use crate::report::Reason;
 
 /// An attempt that needs more than this many times the usual memory does without a second pass.
 const MOST_FACTOR_TO_DEFLATE: f64 = 4.0;
+/// One that outgrew this many times the usual memory is followed by a frugal one, however much more the cluster has.
+const MOST_FACTOR_TO_SPEND: f64 = 2.0;
 /// An attempt that outgrew this many times the usual memory is refused.
 const MOST_FACTOR: f64 = 30.0;
 /// An attempt that others squeezed out asks for only a little more: enough that its retries come to an end.
@@ -35,6 +37,8 @@ pub struct Shortage {
     pub(crate) by_every_entry: bool,
     /// Whether an earlier evaluation's advice had given it more probes than usual.
     pub(crate) is_from_tuning: bool,
+    /// Whether it [could be frugal](Attempt::could_be_frugal).
+    pub(crate) could_be_frugal: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -188,6 +192,11 @@ fn remedy(
         Lack::Outgrown | Lack::Squeezed => {
             memory.factor *= growth;
             memory.deflates &= memory.factor <= MOST_FACTOR_TO_DEFLATE;
+            // It changes the answer's last digits, so neither other work nor a lost node may bring it on.
+            if matches!(shortage.lack, Lack::Outgrown) && shortage.could_be_frugal && !cluster.lost_a_node() {
+                next.memory.is_frugal =
+                    ran.memory.factor >= MOST_FACTOR_TO_SPEND || !cluster.holds(&next, Members::All);
+            }
         }
     }
     Ok(next)
@@ -206,7 +215,8 @@ fn cut_to_fit(wanted: Attempt, admitted: &Attempt, cluster: &impl Cluster) -> Op
     let steps = std::iter::successors(Some(wants), |factor| {
         Some(factor / GROWTH_STEP).filter(|&it| it >= GROWTH_STEP * had)
     });
-    let factors = steps.chain(is_blameless.then_some(had));
+    let needs_less = wanted.memory.is_frugal && !admitted.memory.is_frugal;
+    let factors = steps.chain((is_blameless || needs_less).then_some(had));
     let most_on = |members| factors.clone().map(with).find(|it| cluster.holds(it, members));
     if let Some(next) = most_on(Members::Present).or_else(|| most_on(Members::All)) {
         return Some(next);
@@ -228,7 +238,11 @@ fn cut_to_fit(wanted: Attempt, admitted: &Attempt, cluster: &impl Cluster) -> Op
 impl Attempt {
     /// The verdict if its preparation took more memory than a node had for it.
     pub fn outgrown(self) -> Verdict {
-        Verdict::Short(self, Shortage { lack: Lack::Outgrown, by_every_entry: false, is_from_tuning: false })
+        let lack = Lack::Outgrown;
+        Verdict::Short(
+            self,
+            Shortage { lack, by_every_entry: false, is_from_tuning: false, could_be_frugal: false },
+        )
     }
 
     /// What can run in its place, if it is only an improvement: the attempt with fewer digits that has passed its check, or
@@ -276,10 +290,22 @@ mod tests {
 
     /// What each of so many shortages in a row leads to. It ends at a refusal, or at an attempt that admission would refuse.
     fn course(lack: &Lack, by_every_entry: bool, room: &Room, shortages: usize) -> String {
+        course_on(lack, [by_every_entry, false], room, shortages)
+    }
+
+    /// The same if its sites may be `many_on_a_surface`.
+    fn course_on(
+        lack: &Lack,
+        [by_every_entry, many_on_a_surface]: [bool; 2],
+        room: &Room,
+        shortages: usize,
+    ) -> String {
         let (mut attempt, mut steps) =
             (Attempt::first(Request::at(Case::Medium.model()), 100_000), Vec::new());
         while steps.len() < shortages && room.holds(&attempt, Members::All) {
-            let shortage = Shortage { lack: lack.clone(), by_every_entry, is_from_tuning: false };
+            let could_be_frugal = many_on_a_surface && !attempt.memory.is_frugal;
+            let shortage =
+                Shortage { lack: lack.clone(), by_every_entry, is_from_tuning: false, could_be_frugal };
             attempt = match Verdict::Short(attempt.clone(), shortage).settle(&attempt, room) {
                 Verdict::Again(next) => next,
                 Verdict::Refused(why) => return format!("{}, {}", steps.join(", "), why.code()),
@@ -289,6 +315,7 @@ mod tests {
             let marks = [
                 (!attempt.memory.deflates, " one pass"),
                 (attempt.memory.keeps_to_one_node, " alone"),
+                (attempt.is_confined(100_000), " confined"),
                 (attempt.accuracy.nth > 0, " new probes"),
                 (attempt.request.product == Some(Product::FarField), " far field"),
             ];
@@ -366,6 +393,20 @@ mod tests {
         ];
         for (lack, room, shortages, expected) in table {
             assert_eq!(course(&lack, false, &room, shortages), expected, "{lack:?}");
+        }
+    }
+
+    #[test]
+    fn a_search_is_confined_before_it_is_refused_but_never_for_a_loss_or_for_other_work() {
+        let table = [
+            (Lack::Outgrown, Room([1.0; 3], false), 9, "1.00 confined, 2.00 confined"),
+            (Lack::Outgrown, Room([1.5; 3], false), 1, "1.49 confined"),
+            (Lack::Outgrown, AMPLE, 2, "2.00, 4.00 confined"),
+            (Lack::Outgrown, Room([1.0; 3], true), 4, "1.00, 1.00, 1.00, 1.00"),
+            (Lack::Squeezed, Room([1.0; 3], false), 2, "1.00, 1.00"),
+        ];
+        for (lack, room, shortages, expected) in table {
+            assert_eq!(course_on(&lack, [false, true], &room, shortages), expected, "{lack:?}");
         }
     }
 

@@ -139,6 +139,14 @@ type Judgement = Arc<Sealed<Checked>>;
 /// A total of the sums, and its check if that suffices.
 type Judged = (Arc<Sealed<Sums>>, Option<Judgement>);
 
+/// On what a node collects of a stored problem.
+pub struct Limits {
+    /// A test may name how many parcels or groups stay ungrouped. They are then taken as if there were far more.
+    pub most_tops: Option<usize>,
+    /// Whether a batch regresses on no more whole parcels where noise dominates than elsewhere.
+    pub is_frugal: bool,
+}
+
 /// What the task classes share.
 pub struct Mapping {
     setup: Arc<Setup>,
@@ -163,6 +171,8 @@ pub struct Mapping {
     frames: Paged<(Range<usize>, Frame)>,
     /// Parcels are gathered into groups until there are no more than this.
     most_tops: usize,
+    /// See [`Limits::is_frugal`].
+    is_frugal: bool,
     /// The [index](Half::index) of each batch among the boxes of the targets, unless the batches are the parcels.
     batches: Sealed<Vec<usize>>,
     /// The most by which a covariance of any two sites is off, new or old.
@@ -199,8 +209,7 @@ impl Intact for Mapping {
 }
 
 impl Mapping {
-    /// Without `new` sites, each of the `rows` from which the `problem` was placed is left out in turn. A test may name the
-    /// `most_tops`, and its parcels are then taken as if there were far more.
+    /// Without `new` sites, each of the `rows` from which the `problem` was placed is left out in turn.
     pub fn new(
         [rows, problem]: [&Problem; 2],
         setup: Arc<Setup>,
@@ -208,7 +217,7 @@ impl Mapping {
         nodes: usize,
         new: Option<Arc<Targets>>,
         request: &Request,
-        most_tops: Option<usize>,
+        Limits { most_tops, is_frugal }: Limits,
     ) -> Self {
         let (data, values, frames) = match problem.stored() {
             Some(stored) => {
@@ -254,6 +263,7 @@ impl Mapping {
             in_file,
             frames,
             most_tops: most_tops.unwrap_or(MOST_TOPS),
+            is_frugal,
             batches: Vec::new().into(),
             entry_error: entry_error.into(),
             most_in_batch: 0,

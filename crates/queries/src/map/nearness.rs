@@ -132,7 +132,8 @@ impl<'a> Vicinity<'a> {
     fn candidates(&self) -> Vec<usize> {
         let usual = self.usual_diagonal();
         let across = 2.0 + 2.0 * 2_f64.sqrt() * self.reach(MARGIN * usual, usual) / usual;
-        let count = usual_candidates(self.mapping).max((across * across) as usize);
+        let for_noise = if self.mapping.is_frugal { 0 } else { (across * across) as usize };
+        let count = usual_candidates(self.mapping).max(for_noise);
         let left_out = self.mapping.new.is_none().then_some(self.batch);
         let others = self.largest_first().filter(|&parcel| Some(parcel) != left_out);
         left_out.into_iter().chain(others).take(count).collect()
