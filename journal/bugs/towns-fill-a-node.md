@@ -18,7 +18,7 @@ A node made them from the sites and kept them, at 18 kB for 64 sites. By a sampl
 
 **Fix.**
 
-- A node keeps the first level's moments for its share and a usual halo. Any further ones are a cache, which is emptied at the ceiling as the window of pairs is (`multiscale/src/outlying.rs`). They come again with the same bits, and each is held against its checksum when it is freed.
+- A node keeps the first level's moments for its share and a usual halo. Any further ones are a cache, which is emptied at the ceiling as the window of pairs is (`multiscale/src/moments/outlying.rs`). They come again with the same bits, and each is held against its checksum when it is freed.
 - If an attempt on a surface of 80,000 sites outgrows its memory, and the cluster has not twice as much or that has failed too, the next one is *frugal*. Its search is confined. A fit's later points learn that.
   It changes an answer's last digits, so neither a lost node nor other work brings it on.
 

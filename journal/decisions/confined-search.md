@@ -75,7 +75,7 @@ They are refused today. These terms grow with the whole dataset, and not with a 
 
 | Term | Where | 100 million on 496 | A billion on 1,000 |
 |---|---|---|---|
-| Every node decodes all cells from level 2 up, and all grains and boxes | `geometry/src/stored/cells.rs`, `multiscale/src/moments.rs` | 157 MB * | 1.6 GB |
+| Every node decodes all cells from level 2 up, and all grains and boxes | `geometry/src/stored/cells.rs`, `multiscale/src/moments/mod.rs` | 157 MB * | 1.6 GB |
 | It also keeps those records encoded, and a relay sends them four times | `geometry/src/stored/records.rs` | 78 MB * | 0.8 GB |
 | The graph lists all patches, spans and subtotals | `multiscale/src/classes/mod.rs`, `graph/src/totals.rs` | 44 MB, 0.2 s * | 0.44 GB |
 | One node lists the error of every coarse square | `multiscale/src/classes/coarse_inverse.rs` | 1.9 MB | 190 MB |

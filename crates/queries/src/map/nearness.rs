@@ -5,7 +5,7 @@
 //! It does not depend on the gang.
 //!
 //! Three limits bound what a node collects, wherever the targets and the data lie. A batch that lies over many parcels is
-//! [cut](cut). Only a batch's [candidates](Vicinity::candidates) can be near it. And a [round](rounds) ends before its batches
+//! [cut]. Only a batch's [candidates](Vicinity::candidates) can be near it. And a [round](rounds) ends before its batches
 //! have too many candidates between them. See `journal/decisions/bounded-maps.md`.
 
 use std::collections::BTreeSet;

@@ -10,7 +10,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 use problem::Cached;
 use rustc_hash::FxHashMap;
 
-use crate::moments::OfCell;
+use super::OfCell;
 
 #[derive(Default)]
 pub(crate) struct Outlying {

@@ -1,5 +1,7 @@
 //! The moments of the rotated variables of the cells above the finest level. They are kept with the basis.
 
+mod outlying;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,8 +12,9 @@ use problem::{Cached, Ordered};
 use serde::{Deserialize, Serialize};
 use tile::{Intact, MOST_ORDER, PANEL, Sealed};
 
+pub(crate) use self::outlying::Borrowed;
+use self::outlying::Outlying;
 use crate::lazy::Lazy;
-use crate::outlying::Outlying;
 
 /// At the first level an expansion competes with a mere 4,096 entries, which take as long as this many of its products.
 const ENTRIES_WORTH: usize = 9_000;
