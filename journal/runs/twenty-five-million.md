@@ -16,6 +16,6 @@ One run of `bench/hundred_million.py rings25 upload first map fit square`, with 
 | a map of the square round them, with two fifths of its cells far from the data | 261 | 47% | 2,626 | 3,106 | means within 0.010 standard errors, variances within 0.09% |
 
 The first map warned that 8% of its variances may be up to 1.9% too large, and the second that 44% may be up to 17% too large. None is too small.
-The second map's last 100 s or so were a tail, in which a few nodes did the cells in the hole.
+The second map stood at 99% for its last 50 s, waiting for single nodes.
 
 **Not shown.** No node was killed in this run, and its sites are even. A hundred million sites were not tried again.
