@@ -11,7 +11,7 @@
 use std::io::{self, IoSlice};
 
 use bytes::{Buf, BufMut, Bytes};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::Receipt;
 
@@ -24,10 +24,11 @@ const PIECE: usize = 1 << 20;
 
 /// The head of a [held](Frame::is_held) request. A listener that does not know it passes over it.
 pub(crate) const HELD: Bytes = Bytes::from_static(b"h");
+/// The head of a sign of life that [asks the dialler to close](crate::census) the connection, unless it is in use. A dialler that
+/// does not know it passes over it.
+pub(crate) const DISMISSAL: Bytes = Bytes::from_static(b"d");
 
 const HEADER: usize = 28;
-/// Holds many small frames; large bodies bypass it.
-const READ_BUFFER: usize = 8 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -137,20 +138,16 @@ async fn write_whole(stream: &mut (impl AsyncWrite + Unpin), frames: &[Frame]) -
 
 /// Reads frames, and tells `progress` of each arrival, so that a slow body is not taken for silence. It is given the
 /// number of bytes, not counting headers.
+///
+/// It needs no buffer, since TLS keeps the rest of a record. So another reader can go on after any frame.
 pub(crate) struct Reader<R, P> {
-    stream: BufReader<R>,
+    stream: R,
     progress: P,
 }
 
 impl<R: AsyncRead + Unpin, P: FnMut(usize)> Reader<R, P> {
     pub fn new(stream: R, progress: P) -> Self {
-        Self { stream: BufReader::with_capacity(READ_BUFFER, stream), progress }
-    }
-
-    /// One that takes no byte beyond the frames that it returns, so that another can go on after it.
-    pub fn unbuffered(stream: R, progress: P) -> Self {
-        // No read is shorter than this buffer, so each bypasses it.
-        Self { stream: BufReader::with_capacity(1, stream), progress }
+        Self { stream, progress }
     }
 
     /// The next frame, with its pieces joined. Damage is reported as [`io::ErrorKind::InvalidData`].

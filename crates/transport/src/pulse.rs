@@ -14,7 +14,7 @@ pub(crate) const PARCELS_GRACE: u32 = 3;
 /// A link in use is asked for a sign of life after a second without one, if anybody waits for that.
 const PING: u32 = 4;
 /// The greatest [patience](Pulse::patience). A silence is forgotten once a link has been out of use, so it must not be longer.
-pub(crate) const MOST_PATIENCE: u32 = 4;
+pub(crate) const MOST_PATIENCE: u32 = 6;
 /// A link is in use for ten seconds after it was last wanted.
 const IN_USE: u32 = 40;
 /// Its last answer vouches for its path for half a minute.
@@ -98,6 +98,11 @@ impl Pulse {
     /// How late the last answer came.
     pub fn lag(&self) -> Duration {
         TICK * self.lag
+    }
+
+    /// Whether something was sent since the last answer.
+    pub fn is_unanswered(&self) -> bool {
+        self.unanswered.is_some()
     }
 
     pub fn is_in_use(&self) -> bool {

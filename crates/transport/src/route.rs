@@ -16,4 +16,8 @@ impl Route {
         let (Self::Calls { address, .. } | Self::Parcels(Peer { address, .. })) = self;
         address
     }
+
+    pub fn service(self) -> Option<u8> {
+        if let Self::Calls { service, .. } = self { Some(service) } else { None }
+    }
 }

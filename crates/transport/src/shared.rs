@@ -1,6 +1,6 @@
 //! What all of an endpoint's connections use, whether it dialled them or admitted them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, broadcast};
 use tokio_util::sync::CancellationToken;
 
+use crate::census::{Census, Entry};
 use crate::{Counters, Hangup, Secret};
 
 pub(crate) type Service =
@@ -29,6 +30,9 @@ pub(crate) struct Shared {
     pub patience: AtomicU32,
     /// For each service, the connections that others have open to it.
     pub callers: [AtomicUsize; 256],
+    pub census: Arc<Census>,
+    /// See [`Endpoint::set_vital`](crate::Endpoint::set_vital).
+    pub vital: RwLock<BTreeSet<u8>>,
     /// Places for the connections that this node relays.
     pub carried: Semaphore,
     /// Where others are told to dial.
@@ -36,6 +40,11 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
+    /// Counts a new connection, which is for this `service` if it carries calls.
+    pub fn count(&self, service: Option<u8>) -> Entry {
+        self.census.enter(service.is_some_and(|service| self.vital.read().contains(&service)))
+    }
+
     /// Notes why a connection ended.
     pub fn broken(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData {

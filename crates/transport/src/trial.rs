@@ -25,7 +25,7 @@ pub(crate) async fn pass(mut stream: Stream) -> Result<Stream, Error> {
 /// Any frame will do, since the earlier release answers with a short one. The echo may then be left for the link to read.
 async fn echo((reader, mut writer): (impl AsyncRead + Unpin, impl AsyncWrite + Unpin)) -> io::Result<Frame> {
     frame::write(&mut writer, &[Frame { body: Bytes::from_static(&FILLING), ..Frame::beat() }]).await?;
-    Reader::unbuffered(reader, drop).next().await
+    Reader::new(reader, drop).next().await
 }
 
 #[cfg(test)]

@@ -313,3 +313,31 @@ async fn a_node_of_another_version_is_named_as_such() {
     let refusal = Error::OtherVersion { theirs: "a1".into(), ours: "b2".into() };
     assert_eq!(echo(&new, old.me().address, "hello").await, Err(refusal));
 }
+
+#[tokio::test]
+async fn idle_connections_beyond_the_limit_close_and_nothing_is_lost_by_that() {
+    let (hub, mut others) = (endpoint().await, Vec::new());
+    hub.limit_connections(8);
+    for _ in 0..20 {
+        others.push(endpoint().await);
+    }
+    let (mut inbox, receipt) = (inbox(&hub), Receipt::default());
+    hub.serve(2, |_, _| async {
+        sleep(Duration::from_secs(2)).await;
+        Bytes::new()
+    });
+    let held = others[0].call(hub.me().address, 2, Bytes::new(), PATIENCE);
+    let rounds = async {
+        for _ in 0..3 {
+            for other in &others {
+                echo(other, hub.me().address, "in").await.unwrap();
+                echo(&hub, other.me().address, "out").await.unwrap();
+                other.post(&hub.me(), Parcel { receipt: Some(receipt.clone()), ..note("parcel") });
+                assert_eq!(timeout(PATIENCE, inbox.recv()).await.unwrap().unwrap().0, other.me().id);
+            }
+            eventually(|| !receipt.is_awaited() && hub.connections() <= 8).await;
+        }
+    };
+    tokio::join!(held, rounds).0.unwrap();
+    eventually(|| others.iter().map(Endpoint::connections).sum::<usize>() <= 8).await;
+}
