@@ -62,9 +62,9 @@ impl Config {
         self.failure_timeout / 4
     }
 
-    /// The longest time between a member's heartbeats, in [the largest clusters](crate::pace).
+    /// The longest time between a member's heartbeats, in [the largest clusters](crate::pace) while their leader is late.
     pub(crate) fn longest_beat(&self) -> Duration {
-        self.beat() * 2
+        self.beat() * 21 / 4
     }
 
     /// The time between the leader's checks on the members.

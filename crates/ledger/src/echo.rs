@@ -14,27 +14,32 @@ use tokio::time::sleep;
 use transport::Error;
 
 use crate::context::Context;
+use crate::route::Router;
 use crate::wire::Service;
 
 /// Longer than a jumbo frame.
 const LONG: &[u8] = &[0; 10_000];
 
 /// Has a voter send a long message back now and then, and sets [`Context::is_muffled`] while none can.
-pub async fn keep_testing(context: Arc<Context>) {
+pub async fn keep_testing(context: Arc<Context>, router: Arc<Router>) {
     context.endpoint.serve(Service::Echo as u8, |_, message| std::future::ready(message));
     // One voter, so that this takes one connection, and each node another.
     let choice = rand::random::<u32>() as usize;
-    loop {
-        sleep(context.between_chores(context.config.failure_timeout)).await;
+    let usual = context.config.failure_timeout;
+    for round in 0_u64.. {
+        sleep(if round == 0 { usual } else { context.between_chores(usual) }).await;
+        // Only now is the cluster's size known. A crowd that has started together must not test together.
+        if round == 0 && context.is_in_a_crowd() {
+            sleep(context.between_chores(usual).mul_f64(rand::random())).await;
+        }
         // The voters may be overloaded, which would pass for this fault.
         if !context.backoff().is_zero() {
             continue;
         }
-        let mut voters = context.directory.borrow().voters.clone();
-        voters.retain(|&voter| voter != context.address);
+        let voters = router.voters_for_chores();
         let is_muffled = !voters.is_empty()
             && passes(&context, voters[choice % voters.len()]).await != Some(true)
-            && passes_nowhere(&context, &voters).await;
+            && passes_nowhere(&context).await;
         if context.is_muffled.swap(is_muffled, Relaxed) != is_muffled && is_muffled {
             tracing::warn!(
                 "only short messages pass between this node and the voters, so others get its work and its vote; \
@@ -44,7 +49,9 @@ pub async fn keep_testing(context: Arc<Context>) {
     }
 }
 
-async fn passes_nowhere(context: &Context, voters: &[SocketAddr]) -> bool {
+async fn passes_nowhere(context: &Context) -> bool {
+    let mut voters = context.directory.borrow().voters.clone();
+    voters.retain(|&voter| voter != context.address);
     let outcomes = join_all(voters.iter().map(|&voter| passes(context, voter))).await;
     outcomes.contains(&Some(false)) && !outcomes.contains(&Some(true))
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::context::Context;
 
-/// So many members send a heartbeat each beat. More send them at up to twice that interval.
+/// So many members send a heartbeat each beat. More send them at up to twice that interval, or three times while they have no run.
 const BEATING_MEMBERS: usize = 500;
 /// So many can search for a leader at the usual pace, without keeping the voters from electing one.
 const SEARCHING_MEMBERS: usize = 250;
@@ -46,7 +46,7 @@ impl Context {
 
     fn set_members(&self, members: usize) {
         self.members.store(members, Relaxed);
-        self.endpoint.set_patience((self.crowd() / FEW_MEMBERS) as u32);
+        self.endpoint.set_patience(self.crowd().div_ceil(FEW_MEMBERS) as u32);
     }
 
     /// The number of members that this node paces itself by.
@@ -54,17 +54,43 @@ impl Context {
         if self.is_a_voter() { 0 } else { self.members.load(Relaxed) }
     }
 
+    /// Whether this node is one of so many that it must spare the voters all calls that it can.
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.crowd() > FEW_MEMBERS
+    }
+
     /// The time between this node's heartbeats.
     pub fn beat_interval(&self) -> Duration {
+        self.usual_interval() + self.relief()
+    }
+
+    /// How much longer than usual this node lets its heartbeats be held, because their answers were late.
+    ///
+    /// A leader that cannot keep up has a queue, in which its quorum's answers wait too. A crowd that calls less often empties that
+    /// queue, before anyone has to take the leader for lost.
+    pub fn relief(&self) -> Duration {
+        (*self.relief.lock()).min(self.spread() * 3 / 4)
+    }
+
+    /// Takes in by how much the answer to a heartbeat was late.
+    pub fn note_lateness(&self, lateness: Duration) {
+        let relief = if self.may_choose_hold() { self.relief() / 2 + lateness } else { Duration::ZERO };
+        *self.relief.lock() = relief;
+    }
+
+    fn usual_interval(&self) -> Duration {
         let crowd = if self.may_choose_hold() { self.crowd() } else { 0 };
-        stretched(self.config.beat(), crowd, BEATING_MEMBERS).min(self.config.longest_beat())
+        let beat = self.config.beat();
+        let at_work = stretched(beat, crowd, BEATING_MEMBERS).min(beat * 2);
+        // No work waits for an idle member that has died.
+        if self.is_idle.load(Relaxed) { at_work * 2 - beat } else { at_work }
     }
 
     /// The time over which the members spread calls that would otherwise come all at once. Those would fill the leader's queue,
-    /// in which its quorum's answers wait too. It is that interval in a large cluster, and nothing in a small one.
+    /// in which its quorum's answers wait too. It is the usual interval between heartbeats in a large cluster, and nothing in a small one.
     pub fn spread(&self) -> Duration {
         let share = self.crowd().saturating_sub(FEW_MEMBERS) as f64 / (2 * FEW_MEMBERS) as f64;
-        self.beat_interval().mul_f64(share.min(1.0))
+        self.usual_interval().mul_f64(share.min(1.0))
     }
 
     /// A random time within the [spread](Self::spread).

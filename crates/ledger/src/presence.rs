@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
 use parking_lot::Mutex;
 use record::state::Reply;
-use record::{Assignments, Hindrance, Member, MemberId, RunId};
+use record::{Assignments, Hindrance, Member, MemberId, RunId, Sweeps};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -53,12 +54,13 @@ impl Presence {
     }
 
     async fn beat(&self, context: &Context, router: &Router) {
-        let (mut version, mut hold) = (None, None);
+        let (mut version, mut hold, mut staggered_over) = (None, None, Duration::ZERO);
         while !context.stop.is_cancelled() {
             let (peer, profile) = (context.endpoint.me(), context.config.profile.clone());
             let leaving = self.hindrance.borrow().is_some();
             let (is_disabled, mut health) = (context.is_disabled(), *context.health.lock());
             health.is_sick |= is_disabled;
+            health.occupied += context.memory_of_links.load(Relaxed);
             let store = context.store.lock().clone();
             store.iter().for_each(Store::look_at_the_disk);
             health.is_full = store.as_ref().is_some_and(Store::is_full);
@@ -73,6 +75,7 @@ impl Presence {
             // The leader goes on filling the reserve until it hears of that.
             let filled =
                 OptionFuture::from(store.as_ref().filter(|_| !health.is_full).map(Store::until_full));
+            let answer_is_due = Instant::now() + beat.hold.unwrap_or(context.beat_interval());
             let outcome = tokio::select! {
                 outcome = router.beat(beat) => outcome,
                 Some(()) = filled => continue,
@@ -90,21 +93,30 @@ impl Presence {
                 }
             };
             *context.last_beat.lock() = Some(Instant::now());
+            let came_early = matches!(reply, Reply::Heard { assignments: Some(_), .. });
             let (members, reply) = match reply {
-                Reply::Heard { members, assignments } => (
+                Reply::Heard { members, sweeps: Some(sweeps), .. } => {
+                    let Sweeps { version, condemnations, latest_condemned } = sweeps;
+                    let same = self.assignments.borrow().clone();
+                    (
+                        Some(members),
+                        Reply::Assignments(version, Assignments { condemnations, latest_condemned, ..same }),
+                    )
+                }
+                Reply::Heard { members, assignments, .. } => (
                     Some(members),
                     assignments.map_or(Reply::Done, |(version, it)| Reply::Assignments(version, it)),
                 ),
                 reply => (None, reply),
             };
             context.note_members(members);
+            context.note_lateness(answer_is_due.elapsed());
             match reply {
-                Reply::Assignments(newer, assignments) if Some(newer) > version => {
+                Reply::Assignments(newer, mut assignments) if Some(newer) > version => {
                     if version.replace(newer).is_none() {
                         tracing::info!(%peer, "joined the cluster");
-                        // Or members that join together would stay in step.
-                        hold = Some(context.stagger()).filter(|hold| !hold.is_zero());
                     }
+                    assignments.follow_on(&self.assignments.borrow());
                     self.assignments.send_replace(assignments);
                 }
                 Reply::Evicted => {
@@ -118,6 +130,13 @@ impl Presence {
                     version = None;
                 }
                 _ => {}
+            }
+            context.is_idle.store(self.assignments.borrow().runs.is_empty(), Relaxed);
+            // Members that were answered together would stay in step, and their heartbeats would come in bursts. So would those that
+            // were spread over a shorter time, while the cluster was smaller.
+            if came_early || context.spread() > staggered_over * 5 / 4 {
+                staggered_over = context.spread();
+                hold = Some(context.relief() + context.stagger()).filter(|hold| !hold.is_zero());
             }
         }
     }

@@ -99,7 +99,10 @@ async fn settle(office: &dyn Leading, request: Request) -> Answer {
 
 async fn relay(context: &Context, leader: SocketAddr, request: Request) -> Option<Answer> {
     let (service, call) = (request.service(), Call { request, relay_to: Vec::new() });
-    match context.call(leader, service, &call, context.config.failure_timeout).await {
+    match context
+        .call(leader, service, &call, context.config.longest_beat() + context.config.beat() * 2)
+        .await
+    {
         Err(transport::Error::Unread) if call.request.least_format() > OLDEST_FORMAT => {
             Some(Answer::Settled(Box::new(Err(Error::UpgradeAwaited))))
         }

@@ -18,6 +18,7 @@ mod share;
 pub mod state;
 #[allow(missing_docs)]
 pub mod stored;
+mod summaries;
 #[allow(missing_docs)]
 pub mod wire;
 
@@ -27,3 +28,4 @@ pub use quota::{Account, Amounts, DEFAULT_QUOTAS, Quotas, Resource, USUAL_OPTIMI
 pub use record::*;
 pub use seal::{seal, unseal};
 pub use share::share_of;
+pub use summaries::{Sizes, Totals, keepers};

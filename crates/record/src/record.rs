@@ -706,6 +706,17 @@ pub struct Assignments {
     pub latest_condemned: Vec<Condemned>,
 }
 
+/// The news for a member whose [`Assignments`] have changed only by sweeps.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Sweeps {
+    /// That of its assignments, with these.
+    pub version: u64,
+    /// As [`Assignments::condemnations`].
+    pub condemnations: u64,
+    /// Those that it has not heard of, the latest first.
+    pub latest_condemned: Vec<Condemned>,
+}
+
 /// The file and the dataset that a sweep was ordered for. Only four bytes of each are kept, so others may match too.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Condemned(u32, u32);

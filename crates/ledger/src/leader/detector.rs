@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use record::MemberId;
 use record::admission::Health;
 
-use crate::pace::longest_backoff;
+use crate::pace::{FEW_MEMBERS, longest_backoff};
 
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
 const MASS_SILENCE_FACTOR: u32 = 3;
@@ -18,6 +18,8 @@ pub struct Detector {
     timeout: Duration,
     began: Instant,
     last_mass_silence: Option<Instant>,
+    /// When a member was last heard for the first time, or after it had been quiet.
+    last_return: Instant,
     heard: HashMap<MemberId, Heard>,
     missed: Option<(MemberId, Instant)>,
     /// The members that have failed a probe, and have not been heard from since.
@@ -53,6 +55,7 @@ impl Detector {
             timeout,
             began: now,
             last_mass_silence: None,
+            last_return: now,
             heard,
             missed: None,
             suspects,
@@ -62,6 +65,9 @@ impl Detector {
     }
 
     pub fn hear(&mut self, member: MemberId, can_vote: bool, now: Instant) {
+        if !self.heard.contains_key(&member) || self.is_quiet(member, now) {
+            self.last_return = now;
+        }
         let stuck_at = self.heard.get(&member).and_then(|heard| heard.stuck_at);
         let (health, leeway) = (self.stated_health(member), Duration::ZERO);
         self.heard.insert(member, Heard { at: now, leeway, can_vote, health, stuck_at });
@@ -176,6 +182,19 @@ impl Detector {
         )
     }
 
+    fn is_quiet(&self, member: MemberId, now: Instant) -> bool {
+        self.silence(member, now) > self.timeout / 2
+    }
+
+    /// Whether a crowd has fallen into two parts, of which one is punctual and the other wholly silent. Under an overload, of the
+    /// leader or of the members, all would be late by turns.
+    fn is_split(&self, members: &[MemberId], now: Instant) -> bool {
+        let punctual = members.iter().filter(|&id| self.heard.contains_key(id) && !self.is_late(*id, now));
+        members.len() > FEW_MEMBERS
+            && now - self.last_return > self.timeout / 2
+            && punctual.count() > members.len() / 4
+    }
+
     /// Whether its disk has failed, or the log cannot be sent to it.
     pub fn cannot_vote(&self, member: MemberId) -> bool {
         self.heard.get(&member).is_some_and(|heard| !heard.can_vote) || self.is_deaf(member)
@@ -190,12 +209,13 @@ impl Detector {
         self.suspects.retain(|id, _| members.contains(id));
         self.silences.retain(|id, _| members.contains(id));
         self.uncallable.retain(|id| members.contains(id));
-        let quiet = members.iter().filter(|&&id| self.silence(id, now) > self.timeout / 2).count();
+        let quiet = members.iter().filter(|&&id| self.is_quiet(id, now)).count();
         if quiet > (members.len() / 3).max(3) {
             self.last_mass_silence = Some(now);
         }
         // The doubt outlasts its cause, or the last third of a crowd that is coming back would be evicted.
-        let in_doubt = self.last_mass_silence.is_some_and(|at| now - at < doubt);
+        let in_doubt =
+            self.last_mass_silence.is_some_and(|at| now - at < doubt) && !self.is_split(members, now);
         let limit = if in_doubt { longest } else { self.timeout };
         let missed = self.missed.filter(|&(_, since)| now - since > self.timeout).map(|(member, _)| member);
         // A member misses its answer only after a second hold, so its leeway counts twice.

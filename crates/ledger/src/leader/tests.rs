@@ -189,6 +189,33 @@ fn a_member_whose_heartbeat_is_held_for_longer_is_missed_later() {
     assert_eq!([5, 6, 7].map(|second| detector.overdue(&[1, 2], at(second))), [vec![1], vec![1], vec![1, 2]]);
 }
 
+#[test]
+fn sound_voters_in_five_named_zones_stay_however_near_their_addresses_are() {
+    let members = Vec::from_iter((0..200).map(|id| in_zone((id, id % 16))));
+    let mut nodes = BTreeMap::from_iter(members.iter().map(|member| (member.peer.address, Sound)));
+    let present = BTreeSet::from_iter((0..5).map(|id| peer(id).address));
+    let choose = |nodes: &_| choose(&present, nodes, &Vec::from_iter(&members), peer(0).address);
+    assert_eq!(choose(&nodes), present);
+    nodes.insert(peer(3).address, Lost);
+    let voters = choose(&nodes);
+    assert_eq!((voters.len(), Vec::from_iter(&present - &voters)), (5, vec![peer(3).address]));
+}
+
+#[test]
+fn half_a_crowd_is_evicted_as_soon_as_one_member_would_be_unless_some_of_it_come_back() {
+    let first_eviction = |has_stragglers: bool| {
+        let (at, members) = (clock(), Vec::from_iter(0..200));
+        let mut detector = Detector::new(TIMEOUT, at(0));
+        (1..40).find(|&second| {
+            let straggler = (has_stragglers && second > 22).then_some(100 + second);
+            let heard = (0..if second <= 20 { 200 } else { 100 }).chain(straggler);
+            heard.for_each(|member| detector.hear(member, true, at(second)));
+            !detector.overdue(&members, at(second)).is_empty()
+        })
+    };
+    assert_eq!([false, true].map(first_eviction), [Some(25), Some(33)]);
+}
+
 proptest! {
     #[test]
     fn among_three_zones_none_has_half_the_voters_and_the_choice_is_final(

@@ -12,7 +12,7 @@ use record::{Member, MemberId, Zone};
 use tokio::time::{sleep, timeout};
 
 use super::Office;
-use crate::pace::FEW_MEMBERS;
+use super::growth::Growth;
 use crate::wire::Service;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
@@ -26,9 +26,6 @@ const LEAST_IN_A_SPELL: u64 = 256 << 10;
 /// A voter that leaves with no successor keeps its seat until no other node has begun to leave for this long. The whole
 /// cluster may be stopping, and should then have all its voters at its next start. Three such waits fit in the 20 s of a SIGTERM.
 const LULL: Duration = Duration::from_secs(4);
-/// While a large cluster grows, sound voters keep their seats for up to this many failure timeouts. Every member dials each new
-/// voter, and the best places for the votes change with each join.
-const SPREADING_DEFERRED_FOR: u32 = 30;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
@@ -58,10 +55,15 @@ pub fn choose(
     // A voter that has not joined yet has not named its zone.
     let zone = |node: &SocketAddr| zones.get(node).copied().unwrap_or(Zone::Host(node.ip()));
     let staying = nodes.keys().filter(|node| matches!(nodes[node], Standing::Sound | Standing::Doubtful));
+    // Distance in address stands in for racks that nobody has named. It is no reason to move a vote that has a named zone to itself.
+    let named_zones = staying.clone().map(zone).filter(|zone| matches!(zone, Zone::Named(_)));
+    let has_a_zone_for_each =
+        named_zones.clone().unique().nth(4).is_some() && named_zones.count() == staying.clone().count();
     let place = |seats| {
         let ring =
             staying.clone().map(|it| Candidate { address: *it, zone: zone(it), is_eligible: is_able(it) });
-        Ring::new(ring, seats).place(Some(leader), &Vec::from_iter(present.iter().copied()))
+        let (ring, present) = (Ring::new(ring, seats), Vec::from_iter(present.iter().copied()));
+        if has_a_zone_for_each { ring.refill(leader, &present) } else { ring.place(Some(leader), &present) }
     };
     let five = place(5);
     let by_zone = five.iter().map(zone).counts();
@@ -119,14 +121,17 @@ pub fn avoiding<'a>(
         others.extend(passed_over.into_iter().map(|node| (node, Standing::Leaving)));
         choose(&others)
     };
-    // A zone with half the votes could stop the cluster, and one with most could alone have what is saved.
-    let outlives_any_zone = |voters: &BTreeSet<SocketAddr>| {
-        voters.iter().map(&zone).counts().into_values().all(|seats| 2 * seats < voters.len())
-    };
+    let outlives_any_zone = |voters: &BTreeSet<SocketAddr>| no_zone_has_half(voters.iter().map(&zone));
     let is_as_good = |chosen: &BTreeSet<SocketAddr>| {
         chosen.len() == among_all.len() && (outlives_any_zone(chosen) || !outlives_any_zone(&among_all))
     };
     [spare_in_cluster, spare_in_zone].into_iter().map(without).find(is_as_good).unwrap_or(among_all)
+}
+
+/// A zone with half the votes could stop the cluster, and one with most could alone have what is saved.
+fn no_zone_has_half<'a>(voters: impl ExactSizeIterator<Item = Zone<'a>>) -> bool {
+    let all = voters.len();
+    voters.counts().into_values().all(|seats| 2 * seats < all)
 }
 
 impl Office {
@@ -135,8 +140,7 @@ impl Office {
         let mut lost: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let mut leaving: BTreeMap<SocketAddr, Instant> = BTreeMap::new();
         let (mut stayed, mut has_failed) = (0, false);
-        // When the present spell of growth began, and when it last went on.
-        let mut growth: Option<(Instant, Instant)> = None;
+        let mut growth = Growth::new(config.failure_timeout);
         loop {
             sleep(config.tick()).await;
             self.benched.lock().retain(|_, since| since.elapsed() < config.failure_timeout * BENCHED_FOR);
@@ -148,10 +152,7 @@ impl Office {
             // A node without a vote may be gone before it is seen to leave, so those that stay are counted.
             let staying =
                 nodes.values().filter(|it| matches!(it, Standing::Sound | Standing::Doubtful)).count();
-            growth.take_if(|(_, last)| last.elapsed() > config.failure_timeout);
-            if staying > stayed.max(FEW_MEMBERS) {
-                growth = Some((growth.map_or_else(Instant::now, |(began, _)| began), Instant::now()));
-            }
+            growth.note(stayed, staying, Instant::now());
             if std::mem::replace(&mut stayed, staying) > staying {
                 leaving.clear();
             }
@@ -182,10 +183,10 @@ impl Office {
                     && present
                         .iter()
                         .all(|voter| matches!(nodes[voter], Standing::Sound | Standing::Doubtful));
-                let deferral = config.failure_timeout * SPREADING_DEFERRED_FOR;
-                if awaits_a_lull
-                    || only_spreads && growth.is_some_and(|(began, _)| began.elapsed() < deferral)
-                {
+                // Answers wait while one zone has most votes and another could have some.
+                let can_wait =
+                    only_spreads && (self.outlive_any_zone(present) || !self.outlive_any_zone(&wanted));
+                if awaits_a_lull || can_wait && growth.defers_spreading(Instant::now()) {
                     continue;
                 }
             }
@@ -206,6 +207,7 @@ impl Office {
             {
                 let changed = self.voter.raft.change_membership(wanted.clone(), false).await;
                 tracing::info!(voters = ?wanted, done = changed.is_ok(), "changing the voters");
+                growth.note_move(Instant::now());
             }
         }
     }
@@ -260,6 +262,13 @@ impl Office {
         let full = members.iter().filter(is_full).map(|member| member.peer.address).collect();
         let zone = |node: &SocketAddr| state.member_at(node).map_or(Zone::Host(node.ip()), Member::zone);
         avoiding(full, present, nodes, zone, |nodes| choose(present, nodes, &members, self.context.address))
+    }
+
+    fn outlive_any_zone(&self, voters: &BTreeSet<SocketAddr>) -> bool {
+        let state = self.voter.record.state();
+        no_zone_has_half(
+            voters.iter().map(|it| state.member_at(it).map_or(Zone::Host(it.ip()), Member::zone)),
+        )
     }
 
     fn standings(&self, voters: &BTreeSet<SocketAddr>) -> BTreeMap<SocketAddr, Standing> {

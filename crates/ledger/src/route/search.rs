@@ -187,7 +187,9 @@ impl Router {
         let is_free = |node: &SocketAddr| !called.contains(node);
         let is_likely = |node: &SocketAddr| is_free(node) && !(self.is_early() && shunned.contains(node));
         let voter = take_turn(&voters, turn, is_likely).or_else(|| take_turn(&voters, turn, is_free));
-        let wants_a_seed = voters.is_empty() || !self.is_early();
+        // A crowd would all dial the same few seeds during every election.
+        let awaits_an_election = self.context.is_in_a_crowd() && self.context.is_led();
+        let wants_a_seed = voters.is_empty() || !self.is_early() && !awaits_an_election;
         let seed = wants_a_seed.then(|| take_turn(&seeds, seeds_turn, is_free)).flatten();
         voter.into_iter().chain(seed).collect()
     }
@@ -196,7 +198,11 @@ impl Router {
     fn patience(&self, reason: Reason, beat: &Beat) -> Duration {
         let config = &self.context.config;
         match reason {
-            Reason::Proven => self.context.beat_interval() + config.beat() / 2,
+            Reason::Proven => {
+                beat.hold.unwrap_or(self.context.beat_interval()).max(config.beat())
+                    + config.beat() / 2
+                    + self.context.relief()
+            }
             Reason::Named if !self.context.spread().is_zero() => self.context.spread() * 2 + config.tick(),
             // A join can wait, and a whole cluster may be joining.
             _ if beat.version.is_some() && (self.is_early() || self.context.spread().is_zero()) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use record::admission::BAD_LINK;
 use tokio::time::{Instant, sleep};
+use transport::Counters;
 
 use super::Router;
 use crate::wire::Service;
@@ -15,6 +16,15 @@ const IN_TOUCH_EVERY: Duration = Duration::from_secs(20);
 /// A slow link is timed this many times, and this far apart, before it counts as bad.
 const LASTING_TIMES: usize = 4;
 const TIMED_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+/// A link that carries so many bytes a second is busy, and not bad. Its round trips wait behind the node's own traffic.
+const BUSY_LINK: f64 = 4e6;
+
+/// Whether a link was busy between two readings of its endpoint's counters.
+fn was_busy((since, before): (Instant, Counters), (until, after): (Instant, Counters)) -> bool {
+    let bytes = (after.bytes_sent - before.bytes_sent).max(after.bytes_received - before.bytes_received);
+    bytes as f64 > BUSY_LINK * (until - since).as_secs_f64()
+}
 
 impl Router {
     /// Tries the shunned nodes again, so that no heartbeat is staked on a link that is still cut.
@@ -42,10 +52,10 @@ impl Router {
                 true => self.context.between_chores(TIMED_AGAIN_AFTER).min(IN_TOUCH_EVERY),
                 false => IN_TOUCH_EVERY,
             };
+            let before = (Instant::now(), self.context.endpoint.counters());
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             self.until_search_ends().await;
-            let mut voters = self.context.directory.borrow().voters.clone();
-            voters.retain(|&voter| voter != self.context.address);
+            let voters = self.voters_for_chores();
             let answers = join_all(voters.into_iter().map(|voter| self.time_round_trip(voter))).await;
             // Since format 24 the leader says how many members there are.
             if let Some(callers) = answers.iter().flatten().map(|it| it.1).max() {
@@ -53,9 +63,22 @@ impl Router {
             }
             latest.rotate_right(1);
             latest[0] = answers.iter().flatten().map(|it| it.0).min();
+            if is_slow(&latest[0]) && was_busy(before, (Instant::now(), self.context.endpoint.counters())) {
+                latest[0] = None;
+            }
             let mut health = self.context.health.lock();
             (health.round_trip, health.lasting_round_trip) = (latest[0], latest.into_iter().min().flatten());
         }
+    }
+
+    /// The other voters. A crowd spares the one that its heartbeats go to, if there is another.
+    pub fn voters_for_chores(&self) -> Vec<SocketAddr> {
+        let mut voters = self.context.directory.borrow().voters.clone();
+        voters.retain(|&voter| voter != self.context.address);
+        if voters.len() > 1 && self.context.is_in_a_crowd() && self.context.may_choose_hold() {
+            voters.retain(|&voter| Some(voter) != *self.proven.borrow());
+        }
+        voters
     }
 
     /// Also returns how many nodes call that voter.

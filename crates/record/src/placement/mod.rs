@@ -132,6 +132,17 @@ impl Ring {
         team.unwrap_or_else(afresh).into_iter().map(|place| self.addresses[place]).collect()
     }
 
+    /// The same, but the `incumbents` stay however near each other they lie, as far as the zones allow.
+    pub fn refill(&self, fixed: SocketAddr, incumbents: &[SocketAddr]) -> Vec<SocketAddr> {
+        let mut team = Vec::new();
+        for place in self.places(&[&[fixed], incumbents].concat()) {
+            if team.len() < self.division.size && self.has_room(&team, place, self.division) {
+                team.push(place);
+            }
+        }
+        self.complete(team, self.division).into_iter().map(|place| self.addresses[place]).collect()
+    }
+
     /// A `team` and then its substitutes, `count` in all. Each is chosen to be far from all that come before it.
     pub fn with_substitutes(&self, team: &[SocketAddr], count: usize) -> Vec<SocketAddr> {
         let mut line = Vec::from_iter(self.places(team));

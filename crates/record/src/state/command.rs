@@ -286,7 +286,13 @@ pub enum Reply {
         members: usize,
         /// As [`Self::Assignments`], if they have changed.
         assignments: Option<(u64, Assignments)>,
+        /// From format 26.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        sweeps: Option<Sweeps>,
     },
     Overview(Overview),
+    Totals(crate::Totals),
+    Sizes([crate::Sizes; 2]),
+    Addresses(Vec<std::net::SocketAddr>),
     Fates(Fates),
 }

@@ -15,9 +15,6 @@ use super::parts::Whole;
 use crate::record::*;
 use crate::{Error, Kind};
 
-/// How many of the latest condemnations the members are told of.
-const LATEST_CONDEMNED: usize = 16;
-
 impl State {
     pub(super) fn delete_dataset(&mut self, caller: &Caller, id: DatasetId) -> Result<Subject, Error> {
         let dataset = self.recorded(id).filter(|dataset| caller.may_see(&dataset.owner));
@@ -81,19 +78,6 @@ impl State {
         self.expected_uploads.remove(&hash);
         self.members.values_mut().for_each(|enrolled| _ = enrolled.fetches.remove(&hash));
         self.order_sweep(Some(Condemned::new(&hash, dataset)));
-    }
-
-    /// Of every member, since any may have kept a copy after computing on it. With no `cause` it is for all files.
-    pub(super) fn order_sweep(&mut self, cause: Option<Condemned>) {
-        self.condemnations += 1;
-        match cause.filter(|_| self.has_format_24) {
-            Some(cause) => self.latest_condemned.insert(0, cause),
-            None => self.latest_condemned.clear(),
-        }
-        self.latest_condemned.truncate(LATEST_CONDEMNED);
-        for id in Vec::from_iter(self.members.keys().copied()) {
-            self.touch(id);
-        }
     }
 
     /// Returns the file's era.

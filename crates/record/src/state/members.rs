@@ -39,6 +39,11 @@ impl State {
         self.member(*self.by_address.get(address)?)
     }
 
+    /// Whether every voter is a member that `is_there`.
+    pub fn are_voters(&self, is_there: impl Fn(MemberId) -> bool) -> bool {
+        self.voters.iter().all(|voter| self.by_address.get(voter).is_some_and(|&id| is_there(id)))
+    }
+
     pub fn missing(&self) -> &BTreeSet<SocketAddr> {
         &self.missing
     }

@@ -24,6 +24,7 @@ mod lost;
 mod marks;
 mod members;
 mod needs;
+mod news;
 mod numbering;
 mod parts;
 #[cfg(test)]
@@ -187,6 +188,9 @@ pub struct State {
     /// See [`Assignments::latest_condemned`].
     #[serde(default, skip_serializing_if = "is_default")]
     latest_condemned: Vec<Condemned>,
+    /// The log index of each of the latest sweeps, the latest first. It is kept from format 26.
+    #[serde(default, skip_serializing_if = "is_default")]
+    sweeps_ordered_at: Vec<u64>,
 
     #[serde(skip)]
     changed: Vec<Topic>,

@@ -117,6 +117,13 @@ pub enum Query {
     /// How far the history has come, and whether it has passed this earlier mark.
     Standing(Option<u64>),
     Overview,
+    Totals(Caller),
+    /// As [`Self::Memories`], with those of one size counted.
+    Sizes(FitId),
+    /// See [`crate::keepers`].
+    Keepers(Digest),
+    /// Whether every voter is a member that can vote, and that the leader has heard from within this time.
+    AreVotersHeard(std::time::Duration),
     /// As [`Self::Standing`], and which of these files are not wanted.
     Fates(Vec<Digest>, Option<u64>),
 }
@@ -246,6 +253,10 @@ impl State {
                 let fits = self.runs.values().map(|run| run.place.0);
                 Reply::Overview(Overview::of(self.members(), self.voters.iter().copied().collect(), fits))
             }
+            Query::Totals(caller) => Reply::Totals(self.status(caller, leader).into()),
+            Query::Sizes(fit) => Reply::Sizes(self.memories(*fit).map(Into::into)),
+            Query::Keepers(name) => Reply::Addresses(crate::keepers(self.members(), name)),
+            Query::AreVotersHeard(_) => Reply::Flag(self.are_voters(|_| true)),
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })
     }

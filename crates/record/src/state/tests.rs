@@ -159,6 +159,60 @@ fn a_dataset_is_deleted_only_when_no_fit_is_at_work_on_it() {
 }
 
 #[test]
+fn a_deletion_wakes_no_member_of_a_large_cluster_and_each_hears_only_what_it_has_missed() {
+    let mut state = State::sample(9);
+    state.take(Command::AdoptFormat26).unwrap();
+    let (joined, mut known) = (state.index, Assignments::default());
+    let condemn = |state: &mut State, files: std::ops::Range<u8>| {
+        for file in files {
+            state.index += 1;
+            state.condemn([file; 32]);
+        }
+        assert_eq!(state.take_changes(), []);
+    };
+    let mut hear = |state: &State, has| {
+        let Reply::Heard { assignments: None, sweeps: Some(sweeps), .. } = state.news_for(9, Some(has))
+        else {
+            panic!()
+        };
+        let Sweeps { version, condemnations, latest_condemned } = sweeps;
+        let mut now = Assignments { condemnations, latest_condemned, ..Assignments::default() };
+        let named = now.latest_condemned.len();
+        now.follow_on(&known);
+        known = now;
+        (version, named)
+    };
+    condemn(&mut state, 10..40);
+    let (version, named) = hear(&state, joined);
+    assert_eq!((version, named), (state.index, 30));
+    assert_eq!(
+        state.news_for(9, Some(version)),
+        Reply::Heard { members: 9, assignments: None, sweeps: None }
+    );
+    condemn(&mut state, 40..42);
+    assert_eq!(hear(&state, version).1, 2);
+    assert!(
+        known.latest_condemned.into_iter().eq((10..42).rev().map(|file| Condemned::new(&[file; 32], None)))
+    );
+}
+
+#[test]
+fn what_nodes_ask_about_all_members_is_as_long_among_many_as_among_few() {
+    let lengths = [10, 120].map(|members: u64| {
+        let mut state = State::sample(9);
+        for id in 10..=members {
+            let peer = Peer { id, address: ([127, 0, 0, 2], id as u16).into() };
+            state.take(Command::Join(Member { peer, disk: id, ..member(id) })).unwrap();
+        }
+        assert_eq!(Vec::from(crate::Sizes::from(state.memories(1)[1].clone())), vec![1000; members as usize]);
+        let queries = [Query::Overview, Query::Totals(analyst("ann")), Query::Sizes(1), Query::Keepers(HASH)];
+        queries.map(|query| encode(&state.answer(&query, member(1).peer.address).unwrap()).len())
+    });
+    // A larger number takes more bytes.
+    assert!(lengths[0].iter().zip(lengths[1]).all(|(few, many)| many <= few + 4), "{lengths:?}");
+}
+
+#[test]
 fn no_repair_or_late_copy_brings_a_deleted_file_back() {
     let mut state = State::sample(3);
     assert_eq!(state.assignments(3).unwrap().fetches.len(), 1);
