@@ -18,6 +18,7 @@ mod host;
 pub mod http;
 pub(crate) mod inquiries;
 mod key;
+mod links;
 pub(crate) mod maps;
 pub mod memory;
 mod neighbours;

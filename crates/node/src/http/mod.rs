@@ -49,7 +49,8 @@ use crate::Node;
 /// Answers the clients that connect to `listener`.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
     let app = App::new(node);
-    let connections = app.node.account.budget.connections.min(crate::host::open_files() / 2) as usize;
+    let connections =
+        app.node.account.budget.connections.min(crate::links::files_for_clients(&app.node.ledger)) as usize;
     let router = router()
         .layer(middleware::from_fn_with_state(app.clone(), refusals::note))
         .layer(middleware::from_fn_with_state(app.clone(), pacing::hold_and_pace))
