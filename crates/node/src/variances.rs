@@ -148,12 +148,8 @@ impl KeptVariances {
     }
 }
 
-/// Members keep their files when others come or go.
 async fn holders(ledger: &Ledger, name: Name) -> Vec<SocketAddr> {
-    let status = timeout(TIMEOUT, ledger.status(&Caller { owner: String::new(), role: Role::Analyst })).await;
-    let members = status.into_iter().flatten().flat_map(|it| it.members).map(|member| member.peer.address);
-    let rank = |address: &SocketAddr| *blake3::keyed_hash(&name, address.to_string().as_bytes()).as_bytes();
-    members.sorted_by_cached_key(rank).take(ledger::COPIES).collect()
+    timeout(TIMEOUT, ledger.keepers(name)).await.ok().and_then(Result::ok).unwrap_or_default()
 }
 
 fn on_disk(folder: &Path, ask: Ask) -> io::Result<Bytes> {

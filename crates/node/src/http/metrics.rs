@@ -93,27 +93,26 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
     // Only totals are shown, so a scraper need not hold an operator's token.
-    let status = app.ledger.status(&operator()).await?;
+    let status = app.ledger.totals(&operator()).await?;
     let can_lose = app.ledger.tolerance().await?;
-    let members = || status.members.iter();
-    let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
+    let living_voters = status.living_voters;
     // A lost voter soon gives up its seat. If that leaves no voter to spare, the seat counts until it is filled or forgotten.
-    let voters = status.voters.len().max(VOTERS_TO_SPARE_ONE.min(living_voters + status.lost.len()));
+    let voters = status.voters.max(VOTERS_TO_SPARE_ONE.min(living_voters + status.lost));
     let counters = [
         ("saved_evaluations", "Evaluations with an answer", status.saved),
         ("failed_evaluations", "Evaluations refused or cancelled", status.failed),
         ("lost_nodes", "Nodes that went without leaving", status.losses),
     ];
     let gauges = [
-        ("nodes", "Living nodes", status.members.len() as u64),
-        ("missing_nodes", "Lost nodes that are neither back nor forgotten", status.lost.len() as u64),
+        ("nodes", "Living nodes", status.members as u64),
+        ("missing_nodes", "Lost nodes that are neither back nor forgotten", status.lost as u64),
         ("voters", "Nodes that keep the ledger, or should for it to spare one, living or not", voters as u64),
         ("living_voters", "Those of them that are alive", living_voters as u64),
         ("can_lose_nodes", "Any this many nodes could be lost at once", can_lose.nodes as u64),
         ("can_lose_neighbours", "Or this many with neighbouring addresses", can_lose.neighbours as u64),
         ("can_lose_zones", "Or any this many zones", can_lose.zones as u64),
-        ("workers", "Worker threads", members().map(|member| member.profile.threads as u64).sum()),
-        ("memory_bytes", "Memory that runs may be admitted to", members().map(|it| it.profile.memory).sum()),
+        ("workers", "Worker threads", status.threads),
+        ("memory_bytes", "Memory that runs may be admitted to", status.memory),
         ("queued_evaluations", "Evaluations that wait for a gang", status.queued as u64),
         ("running_evaluations", "Evaluations that have one", status.runs.len() as u64),
         ("sound_copies", "Copies of datasets that were whole when last checked", status.copies.sound),

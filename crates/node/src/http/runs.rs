@@ -16,7 +16,7 @@ use crate::records;
 /// List your evaluations that have a gang, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/runs", tag = "cluster", responses((status = OK, body = Runs)))]
 pub async fn list_runs(app: App, Bearer(caller): Bearer) -> Reply<Runs> {
-    let status = app.ledger.status(&caller).await?;
+    let status = app.ledger.totals(&caller).await?;
     let runs = status.runs.iter().map(|run| Run {
         fit: run.fit.to_string(),
         seq: run.seq,
