@@ -34,7 +34,7 @@ four times the heartbeats, ten times the reads with 2 MB of answers a second, an
 Without the limit, the busiest voter got 245 segments a second in health, 241 with the leader paused, and 148 with most voters paused. Among 1,000 members the first two were 578 and 588.
 The program before had 308, 316 and 385 on one seed, and so fails the test by either of the last two. It outlived the simulated overload on that seed, which counts neither a handshake's work nor an answer's length.
 
-**Open:** the 588 of a pause among 1,000 members fails the test, which CI runs with 200. An allowance of 5% was tried and withdrawn: a review found that it also passes the program before, and that scatter does not explain the excess. It may be a bounded cost of the change of leader. Count the calls by second and by kind to tell.
+The 588 of a pause among 1,000 members failed the test, which CI runs with 200. An allowance of 5% was tried and withdrawn: a review found that it also passes the program before. [The second round](#the-second-round) found the causes.
 
 The script that found the collapse holds 200 real nodes to a share of a core, and pauses their leader. At four shares, from 10.1% down to 5.9%, no successor fell. It goes by the clock, and is not in the suite.
 
@@ -67,9 +67,38 @@ Seeds are now called beside the voters, and a member goes straight back to the v
 
 **It costs** a later eviction among over 500 members: 6 s in place of 4 at 1,000. In a large cluster a member finds a new leader up to one heartbeat later, and a wrong MTU or a lost copy is noticed later.
 
+## The second round
+
+With the design above, 1,001 nodes on 255 one-core machines served 12 s after a common start and 13 s after a power cut, and a killed leader cost one election. But the idle leader's machine was 34 to 36% busy, with 2,400 open files.
+Each frame that reached a voter in the simulator was then counted by second and by kind.
+
+| What the count showed | Change |
+|---|---|
+| 994 of 1,000 heartbeats came within a quarter of a second. A member chose its random first hold when it joined, and at a first start the leader does not yet count the members then. A deletion, or the end of a wide run, also put all in step | A new random hold after each early answer, and whenever the interval has grown by a quarter |
+| All members made their first test of the MTU 4 s after the start, and their second within the test's pause | The first is spread over a whole period |
+| An eighth of the leader's calls were pings and those tests | They go to the other voters |
+| During an election 600 members dialled each of two seeds that had no vote | Seeds wait for a failure timeout |
+| A paused voter got 500 segments a second: pings behind unanswered calls, and a new handshake from each member every 5 s | No such ping, and 25 s of rest after a handshake that its machine took |
+| Once the pause passed, the overload that follows it in the test **never ended:** four offices in a minute. With 85% of the capacity the leader's queue is 0.4 s long among 1,000, and members search after 0.5 s | *Relief:* a member adds its answer's lateness to its next holds, and halves that at each answer |
+
+| Segments a second at the busiest of 1,000, seed 1 | Before | Spread, and the leader spared | With relief | And 3 s for idle members |
+|---|---|---|---|---|
+| health | 577 | 533 | 519 | 369 |
+| the leader is paused | 609 | 530 | 465 | 324 |
+| offices begun in the last spell of overload | not reached | 2 | 0 | 0 |
+| most voters are paused | not reached | not reached | 506 | 270, with the quieter links |
+
+Under that overload the first successor still fell once among 1,000, and the second stayed. Among 200, none fell on three seeds.
+
+A held call takes three segments: the request, a bare acknowledgement, and the answer. Whichever end waits has to acknowledge by itself, so no order of messages saves one. Only fewer heartbeats do.
+So the option of longer heartbeats for idle members, which lost above, is now taken in part. The load with all at work is what it was, and relief bounds it.
+
+[Deletions](../bugs/a-deletion-wakes-every-member.md), [links](../bugs/links-are-in-no-budget.md), [the votes](../bugs/joins-move-sound-votes.md) and [splits and busy links](../bugs/living-members-taken-for-lost.md) have files of their own.
+
+**It costs** 2 s more until an idle member of 1,000 is evicted, and 1 s more until it is probed, if it has died just before it is given work. After an election or an overload both take up to 4.5 s longer, for two or three heartbeats.
+
 ## What is open
 
-- It has not been run on separate machines.
-- Each deletion still wakes every member.
-- Links count towards neither `--memory` nor the limit on open files. 500 nodes of 128 MiB take their leader past its memory, and 100 nodes under a limit of 512 files can use them all.
+- A run's assignment lists its gang, so the leader sends a gang of 1,000 about 40 MB at its start and at each handover.
+- The leader's load is at its peak with 500 members, or with 1,000 that all have work.
 - The first member of a wide gang asks the others one by one whether the run is stuck, and gives up after 7.5 s.

@@ -2,6 +2,7 @@
 //!
 //! While a member's [heartbeat](search) is overdue, it alone looks for the leader, and the other requests wait for it.
 
+mod round_trips;
 mod search;
 mod touch;
 

@@ -4,27 +4,16 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use record::admission::BAD_LINK;
 use tokio::time::{Instant, sleep};
-use transport::Counters;
 
 use super::Router;
+use super::round_trips::RoundTrips;
 use crate::wire::Service;
 
 /// Some networks forget a path after half a minute, and are then slow to find it again.
 const IN_TOUCH_EVERY: Duration = Duration::from_secs(20);
-/// A slow link is timed this many times, and this far apart, before it counts as bad.
-const LASTING_TIMES: usize = 4;
+/// For a link that has just turned slow.
 const TIMED_AGAIN_AFTER: Duration = Duration::from_secs(2);
-
-/// A link that carries so many bytes a second is busy, and not bad. Its round trips wait behind the node's own traffic.
-const BUSY_LINK: f64 = 4e6;
-
-/// Whether a link was busy between two readings of its endpoint's counters.
-fn was_busy((since, before): (Instant, Counters), (until, after): (Instant, Counters)) -> bool {
-    let bytes = (after.bytes_sent - before.bytes_sent).max(after.bytes_received - before.bytes_received);
-    bytes as f64 > BUSY_LINK * (until - since).as_secs_f64()
-}
 
 impl Router {
     /// Tries the shunned nodes again, so that no heartbeat is staked on a link that is still cut.
@@ -44,15 +33,13 @@ impl Router {
     /// Keeps a connection to every voter, or the whole cluster would have to make them when the leader fails.
     /// Also times this node's link, and learns how large the cluster is.
     pub async fn keep_in_touch(&self) {
-        let mut latest = [None; LASTING_TIMES];
+        let mut times = RoundTrips::default();
         loop {
-            // A link that has just turned slow is timed again soon.
-            let is_slow = |time: &Option<Duration>| time.is_some_and(|time| time > BAD_LINK);
-            let pause = match is_slow(&latest[0]) && !latest.iter().all(is_slow) {
+            let pause = match times.has_just_turned_slow() {
                 true => self.context.between_chores(TIMED_AGAIN_AFTER).min(IN_TOUCH_EVERY),
                 false => IN_TOUCH_EVERY,
             };
-            let before = (Instant::now(), self.context.endpoint.counters());
+            let (began, before) = (Instant::now(), self.context.endpoint.counters());
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
             self.until_search_ends().await;
             let voters = self.voters_for_chores();
@@ -61,13 +48,15 @@ impl Router {
             if let Some(callers) = answers.iter().flatten().map(|it| it.1).max() {
                 self.context.note_callers(callers);
             }
-            latest.rotate_right(1);
-            latest[0] = answers.iter().flatten().map(|it| it.0).min();
-            if is_slow(&latest[0]) && was_busy(before, (Instant::now(), self.context.endpoint.counters())) {
-                latest[0] = None;
-            }
+            let after = self.context.endpoint.counters();
+            let bytes =
+                (after.bytes_sent - before.bytes_sent).max(after.bytes_received - before.bytes_received);
+            times.note(
+                answers.iter().flatten().map(|it| it.0).min(),
+                bytes as f64 / began.elapsed().as_secs_f64(),
+            );
             let mut health = self.context.health.lock();
-            (health.round_trip, health.lasting_round_trip) = (latest[0], latest.into_iter().min().flatten());
+            (health.round_trip, health.lasting_round_trip) = (times.latest(), times.lasting());
         }
     }
 
