@@ -11,7 +11,9 @@ def test_a_deletion_reaches_every_copy_with_the_heartbeats(tmp_path):
         kept, *deleted = (cluster.upload(sites(1_500, seed)) for seed in range(3))
         for dataset in kept, *deleted:
             assert cluster.evaluate(cluster.new_fit(dataset), point(0), nodes=NODES, tile=128)["state"] == "saved"
-        wait_until(lambda: sum(len(files) == 3 for files in copies(cluster)) > NODES // 2, "the gang to keep its copies")
+        wait_until(
+            lambda: sum(len(files) == 3 for files in copies(cluster)) > NODES // 2, "the gang to keep its copies"
+        )
         for dataset in deleted:
             cluster.request("DELETE", f"/v1/datasets/{dataset}")
         wait_until(lambda: len({file.name for files in copies(cluster) for file in files}) == 1, "the copies to go")

@@ -1,13 +1,15 @@
-"""After wide evaluations the leader has no file descriptor left, and answers no client for over a minute, though the cluster is idle.
+"""After wide evaluations the leader has no file descriptor left, and answers no client for over a minute, though the
+cluster is idle.
 
-A node keeps three to eight sockets for each member. Here 24 nodes have a hard limit of 160 open files, which is about the proportion of
-600 nodes under the kernel's default of 4,096. They compute together, and each is asked for the status. Their sockets then stay open for
-two minutes, and the leader's log has "cannot accept a client: Too many open files".
+A node keeps three to eight sockets for each member. Here 24 nodes have a hard limit of 160 open files, which is
+about the proportion of 600 nodes under the kernel's default of 4,096. They compute together, and each is asked for
+the status. Their sockets then stay open for two minutes, and the leader's log has "cannot accept a client: Too many
+open files".
 
 Breaks P38 ("Every node serves the whole API ... and does not hang") and P74 (up to 1,000 small nodes).
 
-Cause. Each service has a connection of its own to each peer, in each direction. Those are in no budget of descriptors, and no idle one is
-closed when the descriptors run out.
+Cause. Each service has a connection of its own to each peer, in each direction. Those are in no budget of
+descriptors, and no idle one is closed when the descriptors run out.
 
 A right program closes idle links, and leaves room for its clients and files.
 """
