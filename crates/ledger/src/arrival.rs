@@ -1,6 +1,7 @@
 //! A node's handle on an upload that it is receiving.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use record::state::{Command, Outcome, Query, Reply};
@@ -24,6 +25,8 @@ pub struct Arrival {
     caller: Caller,
     key: Option<String>,
     charged: u64,
+    /// Whether the leader may have heard of it.
+    is_announced: AtomicBool,
     /// Held during each call, so that the end of the upload cannot overtake one that its caller has given up.
     turn: Arc<Mutex<()>>,
 }
@@ -32,7 +35,15 @@ impl Arrival {
     /// Charges nothing yet.
     pub fn new(ledger: &Ledger, caller: &Caller) -> Self {
         let (ledger, caller) = (ledger.clone(), caller.clone());
-        Self { ledger, id: rand::random(), caller, key: None, charged: 0, turn: Arc::default() }
+        Self {
+            ledger,
+            id: rand::random(),
+            caller,
+            key: None,
+            charged: 0,
+            is_announced: false.into(),
+            turn: Arc::default(),
+        }
     }
 
     /// Makes it a try of the request with this idempotency key. Near the quota, such tries make way for each other.
@@ -109,6 +120,7 @@ impl Arrival {
     }
 
     async fn write(&self, command: Command) -> Outcome {
+        self.is_announced.store(true, Relaxed);
         let (ledger, turn) = (self.ledger.clone(), self.turn.clone().lock_owned().await);
         let call = tokio::spawn(async move {
             let _turn = turn;
@@ -120,6 +132,9 @@ impl Arrival {
 
 impl Drop for Arrival {
     fn drop(&mut self) {
+        if !self.is_announced.load(Relaxed) {
+            return;
+        }
         let (ledger, id, turn) = (self.ledger.clone(), self.id, self.turn.clone());
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {

@@ -94,7 +94,7 @@ impl Office {
     }
 
     /// A voter counts only if it has the whole log. One that has just restarted may not.
-    pub(super) async fn tolerance(&self) -> Option<Tolerance> {
+    pub(super) async fn tolerance(&self) -> Option<Result<Tolerance, crate::Error>> {
         self.confirm().await?;
         let (index, mut metrics) = (self.voter.record.state().index(), self.voter.raft.data_metrics());
         let sets = self.voter.raft.server_metrics().borrow_watched().membership_config.clone();
@@ -114,8 +114,12 @@ impl Office {
         };
         timeout(self.context.config.tick(), caught_up).await.unwrap_or(Some(()))?;
         let voters_are_moving = !matches!(&sets[..], [only] if self.are_in_place(only));
-        let (state, now) = (self.voter.record.state(), Instant::now());
-        let answering = |member: &Member| self.detector.lock().is_answering(member.peer.id, now);
-        Some(Tolerance { voters_are_moving, ..state.tolerance(sets, &current, answering) })
+        let look = || {
+            let (state, now) = (self.voter.record.state(), Instant::now());
+            let answering = |member: &Member| self.detector.lock().is_answering(member.peer.id, now);
+            Tolerance { voters_are_moving, ..state.tolerance(sets, &current, answering) }
+        };
+        // It goes through every file, and is asked in no analyst's name.
+        Some(self.in_turn(Some(&self.shares.of("")), look).await)
     }
 }

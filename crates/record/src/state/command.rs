@@ -147,6 +147,16 @@ impl Command {
         matches!(self, Self::Client { .. } | Self::Bearer { .. } | Self::Report { .. } | Self::Finish { .. })
     }
 
+    /// The client that it is for, if it names one.
+    pub fn caller(&self) -> Option<&Caller> {
+        match self {
+            Self::Client { caller, .. } | Self::Bearer { caller, .. } | Self::Arrive { caller, .. } => {
+                Some(caller)
+            }
+            _ => None,
+        }
+    }
+
     /// The bytes in those of its parts whose length a client decides.
     pub fn bulk(&self) -> usize {
         match self {

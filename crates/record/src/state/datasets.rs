@@ -391,6 +391,15 @@ impl State {
         Dataset { id, owner, doubts, ..self.show_file(&hash) }
     }
 
+    /// With no doubts, and only the part that has the fewest sound copies.
+    pub(super) fn show_outline(&self, id: DatasetId) -> Dataset {
+        let Recorded { owner, hash, .. } = self.dataset(id);
+        let copies = |part: &&Digest| self.sound_sources(&self.files[*part]).count();
+        let weakest = self.files[hash].parts.iter().min_by_key(copies);
+        let parts = Vec::from_iter(weakest.map(|part| self.show_file(part)));
+        Dataset { id, owner: owner.clone(), parts, ..self.show_without_parts(hash) }
+    }
+
     /// For a run or a drive. Hundreds of those are sent at every change, so they list only a few parts, unless a member
     /// may be of an earlier release, which cannot ask for the rest.
     pub(super) fn show_briefly(&self, id: DatasetId) -> Dataset {

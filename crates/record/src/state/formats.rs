@@ -109,6 +109,7 @@ impl Query {
     /// A leader of an earlier format cannot read the query.
     pub fn least_format(&self) -> u32 {
         match self {
+            Self::Outlines { .. } => 26,
             Self::Overview | Self::Fates(..) => 24,
             Self::Standing(_) => 22,
             Self::CutOffUploads | Self::IsLent(_) | Self::LaterFetches { .. } => 19,

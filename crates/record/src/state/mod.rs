@@ -358,6 +358,11 @@ impl State {
         self.tokens.authenticate(hash).map(drop).ok_or(Error::Revoked)
     }
 
+    /// Whom a token stands for, while it is in force.
+    pub fn bearer_of(&self, hash: &Digest) -> Option<Caller> {
+        self.tokens.authenticate(hash)
+    }
+
     /// Whether a token exists, and is not yet revoked for good.
     pub fn can_revoke(&self, token: u64) -> bool {
         self.tokens.get(token).is_ok_and(|it| !it.revoked || it.suspended)

@@ -16,6 +16,8 @@ const LISTED_BYTES: usize = 1 << 20;
 const EVALUATION_BYTES: usize = 192;
 /// Fits or datasets in one reply.
 const LISTED_ITEMS: usize = 512;
+/// A page of outlines ends once so many parts have been looked at, which takes a few milliseconds.
+const OUTLINED_PARTS: usize = 8192;
 /// The status leaves longer attempts out.
 const LISTED_ATTEMPT_BYTES: usize = 4 << 10;
 
@@ -119,9 +121,60 @@ pub enum Query {
     Overview,
     /// As [`Self::Standing`], and which of these files are not wanted.
     Fates(Vec<Digest>, Option<u64>),
+    /// As [`Self::Datasets`], with only what a listing shows.
+    Outlines {
+        caller: Caller,
+        from: DatasetId,
+    },
 }
 
 impl Query {
+    /// In whose name it is asked, unless a node asks for itself.
+    pub fn caller(&self) -> Option<&Caller> {
+        match self {
+            Self::Tokens(caller)
+            | Self::Dataset(caller, _)
+            | Self::Datasets { caller, .. }
+            | Self::Outlines { caller, .. }
+            | Self::Fit { caller, .. }
+            | Self::Fits { caller, .. }
+            | Self::Evaluation(caller, _)
+            | Self::Evaluations { caller, .. }
+            | Self::Status(caller)
+            | Self::Keyed(caller, ..)
+            | Self::Quotas(caller)
+            | Self::MayUpload(caller, ..)
+            | Self::MostSeconds(caller)
+            | Self::HasDismissed(caller, ..)
+            | Self::Uploads(caller)
+            | Self::UploadAsAWhole(caller, _)
+            | Self::PartTargets(caller, ..)
+            | Self::Part(caller, ..) => Some(caller),
+            Self::TakesWrites
+            | Self::Hindrance(_)
+            | Self::Authenticate(_)
+            | Self::UploadTargets(_)
+            | Self::Condemned { .. }
+            | Self::Index
+            | Self::Held { .. }
+            | Self::UnderHold(..)
+            | Self::Memories(_)
+            | Self::Parts(..)
+            | Self::Refusal(..)
+            | Self::IsReplaced(_)
+            | Self::Surplus(_)
+            | Self::IsKept(_)
+            | Self::FilesBeingCopied { .. }
+            | Self::Sought { .. }
+            | Self::CutOffUploads
+            | Self::IsLent(_)
+            | Self::LaterFetches { .. }
+            | Self::Standing(_)
+            | Self::Overview
+            | Self::Fates(..) => None,
+        }
+    }
+
     /// What has to change before a better answer than this one can be had, if there is a better one.
     pub fn awaits(&self, answer: &Outcome) -> Option<Topic> {
         match (self, answer) {
@@ -190,11 +243,17 @@ impl State {
                 Reply::Dataset(self.show_dataset(*id))
             }
             Query::Datasets { caller, from } => {
-                let ids = self
-                    .datasets_from(*from)
-                    .map(|(id, _)| id)
-                    .filter(|&id| self.check_dataset(caller, id).is_ok());
-                Reply::Datasets(listed(ids.map(|id| self.show_dataset(id))))
+                Reply::Datasets(listed(self.visible_datasets(caller, *from).map(|id| self.show_dataset(id))))
+            }
+            Query::Outlines { caller, from } => {
+                let mut parts = 0;
+                let has_time = |&id: &DatasetId| {
+                    let before = parts;
+                    parts += self.file_of(id).parts.len();
+                    before < OUTLINED_PARTS
+                };
+                let ids = self.visible_datasets(caller, *from).take_while(has_time);
+                Reply::Datasets(listed(ids.map(|id| self.show_outline(id))))
             }
             Query::Fit { caller, fit, .. } => {
                 self.check_fit(caller, *fit)?;
@@ -248,6 +307,10 @@ impl State {
             }
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })
+    }
+
+    fn visible_datasets(&self, caller: &Caller, from: DatasetId) -> impl Iterator<Item = DatasetId> {
+        self.datasets_from(from).map(|(id, _)| id).filter(|&id| self.check_dataset(caller, id).is_ok())
     }
 
     /// The first of these evaluations, and more until they fill `limit` bytes.
