@@ -16,7 +16,7 @@ use tokio_util::io::ReaderStream;
 use super::app::App;
 use super::datasets::{DOWNLOAD_BYTES, Piece};
 use super::errors::Reply;
-use super::extract::{Bearer, Path, Query, require_operator};
+use super::extract::{Path, Query, require_operator};
 
 const CHUNK: usize = 128 << 10;
 /// How often a long download renews its backup's hold.
@@ -33,21 +33,15 @@ pub struct Held {
 /// A copy of the ledger's file, with every result and token. For operators, and only a voter can answer.
 #[utoipa::path(get, path = "/v1/backup/ledger", tag = "cluster", params(Held),
     responses((status = OK, content_type = "application/octet-stream")))]
-pub async fn copy_ledger(
-    app: App,
-    Bearer(caller): Bearer,
-    Query(Held { hold }): Query<Held>,
-) -> Result<Body, Error> {
-    require_operator(&caller)?;
-    let turn = app.backups.lock().await;
+pub async fn copy_ledger(app: App, Query(Held { hold }): Query<Held>) -> Result<Body, Error> {
+    require_operator(&app.caller)?;
+    let turn = app.common.backups.lock().await;
     app.holding.reserve(DOWNLOAD_BYTES).await?;
     if let Some(hold) = hold {
-        app.ledger.confirm_token().await?;
         app.ledger.take_hold(hold).await?;
     }
     let file = tokio::fs::File::from_std(app.ledger.back_up().await?);
     drop(turn);
-    app.ledger.confirm_token().await?;
     if let Some(hold) = hold {
         keep_renewing(&app, hold).await?;
     }
@@ -59,31 +53,26 @@ pub async fn copy_ledger(
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn copy_dataset(
     app: App,
-    Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(Held { hold }): Query<Held>,
     Query(piece): Query<Piece>,
 ) -> Result<Response, Error> {
-    require_operator(&caller)?;
+    require_operator(&app.caller)?;
     let dataset = match hold {
         Some(hold) => {
             keep_renewing(&app, hold).await?;
             app.ledger.dataset_under(hold, id).await?
         }
-        None => app.ledger.dataset(&caller, id).await?,
+        None => app.ledger.dataset(&app.caller, id).await?,
     };
-    super::datasets::stream(&app, &caller, &dataset, piece).await
+    super::datasets::stream(&app, &dataset, piece).await
 }
 
 /// End a backup, so that the files which were deleted during it are erased. For operators.
 #[utoipa::path(delete, path = "/v1/backup/holds/{id}", tag = "cluster", params(("id" = u64, Path)),
     responses((status = OK, body = Object)))]
-pub async fn release_hold(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(hold): Path<HoldId>,
-) -> Reply<serde_json::Value> {
-    require_operator(&caller)?;
+pub async fn release_hold(app: App, Path(hold): Path<HoldId>) -> Reply<serde_json::Value> {
+    require_operator(&app.caller)?;
     app.ledger.release_hold(hold).await?;
     Ok(Json(serde_json::json!({})))
 }

@@ -1,13 +1,17 @@
 //! Reading a request's body, within a limit on its length and on how long it may take.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use api::{Code, Error, invalid};
 use axum::body::{Body, HttpBody};
+use axum::extract::{FromRequest, Request};
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout_at};
 
+use super::app::App;
 use super::holding::Holding;
+use crate::datasets::LARGEST_FILE;
 
 /// A body must keep up this many bytes a second. It may fall behind by `SLACK`, however fast it was before.
 const SLOWEST: f64 = 32e3;
@@ -17,6 +21,8 @@ const SLOWEST_IN_A_CROWD: f64 = 4e6;
 pub const WINDOW: Duration = Duration::from_secs(2);
 /// A part of a body ends once it has this many bytes.
 pub const PART: usize = 256 << 10;
+/// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
+pub const UPLOAD_BYTES: u64 = 3 << 20;
 
 /// Whether a client is fast enough, in either direction.
 pub struct Pace {
@@ -85,13 +91,6 @@ impl Arriving {
         self.body.size_hint().exact()
     }
 
-    /// The next [`PART`], or `None` at the end.
-    pub async fn next_part(&mut self, holding: &Holding) -> Result<Option<Vec<u8>>, Error> {
-        let mut part = Vec::new();
-        self.read_up_to(PART, &mut part, holding).await?;
-        Ok(Some(part).filter(|part| !part.is_empty()))
-    }
-
     /// Adds to `bytes` until it has at least `length`, or the body ends.
     pub async fn read_up_to(
         &mut self,
@@ -116,6 +115,36 @@ impl Arriving {
         }
         self.paused = Instant::now();
         Ok(())
+    }
+}
+
+/// A body that may be as long as the largest file. It is the only way for a handler to read one.
+pub struct Streamed {
+    body: Arriving,
+    holding: Arc<Holding>,
+}
+
+impl FromRequest<()> for Streamed {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, (): &()) -> Result<Self, Error> {
+        let holding = App::of(request.extensions()).holding;
+        Ok(Self { body: Arriving::new(request.into_body(), LARGEST_FILE)?, holding })
+    }
+}
+
+impl Streamed {
+    /// Waits for the memory to read it in, and returns its length if the client has said. Ask before reading.
+    pub async fn begin(&mut self) -> Result<Option<u64>, Error> {
+        self.holding.reserve(UPLOAD_BYTES).await.map(|()| self.body.declared())
+    }
+
+    /// The next [`PART`], or `None` at the end. The last must be gone by now, since another analyst may get its memory.
+    pub async fn next_part(&mut self) -> Result<Option<Vec<u8>>, Error> {
+        self.holding.make_way(UPLOAD_BYTES).await?;
+        let mut part = Vec::new();
+        self.body.read_up_to(PART, &mut part, &self.holding).await?;
+        Ok(Some(part).filter(|part| !part.is_empty()))
     }
 }
 

@@ -1,9 +1,8 @@
-//! `/v1/ready`, `/v1/status` and `/v1/nodes`.
+//! `/v1/status` and `/v1/nodes`.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
-use api::{Code, Error, NodeRole, Ready, Status};
+use api::{Code, Error, NodeRole, Status};
 use axum::Json;
 use futures_util::TryStreamExt;
 use ledger::{FitState, Hindrance, Member};
@@ -11,66 +10,13 @@ use serde::Deserialize;
 
 use super::app::App;
 use super::errors::{Reply, not_found};
-use super::extract::{Bearer, Key, Path, Query, require_operator};
+use super::extract::{Key, Path, Query, require_operator};
 use super::fits;
 use crate::inquiries::Usage;
 
 /// The status lists fits until they take about this much, each with its options.
 const MOST_LISTED_BYTES: usize = 1 << 20;
 const FIT_BYTES: usize = 256;
-
-const READY_TIMEOUT: Duration = Duration::from_secs(2);
-pub(super) const VOTERS_TO_SPARE_ONE: usize = 3;
-
-/// Whether this node takes work. Needs no token.
-#[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
-pub async fn ready(app: App) -> Reply<Ready> {
-    let not_ready = || match app.ledger.outage() {
-        ledger::Error::Unavailable if app.ledger.is_taking_its_seat() => {
-            Error::new(Code::Unavailable, "this node is waiting for a quorum to bring its ledger up to date")
-        }
-        ledger::Error::Unavailable => {
-            Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet")
-        }
-        explained => explained.into(),
-    };
-    let me = app.ledger.assignments().borrow().me.ok_or_else(not_ready)?;
-    let status = async {
-        app.ledger.ready().await;
-        app.ledger.overview().await
-    };
-    let status = tokio::time::timeout(READY_TIMEOUT, status).await.map_err(|_| not_ready())??;
-    // Whoever restarts nodes in turn takes this as the sign that the next may go.
-    if status.voters.len() < VOTERS_TO_SPARE_ONE && !status.voters.contains(&me.address) {
-        return Err(Error::new(
-            Code::Unavailable,
-            "the cluster has no voter to spare yet; this node is to become one",
-        ));
-    }
-    if app.ledger.may_replace_a_voter(&status.voters).await {
-        return Err(Error::new(
-            Code::Unavailable,
-            "a voter is missing; this node is ready once that one is back or replaced",
-        ));
-    }
-    if status.voters.contains(&me.address) && !app.ledger.has_its_file() {
-        return Err(Error::new(
-            Code::Unavailable,
-            "this node is a voter, and cannot open its ledger; check its disk",
-        ));
-    }
-    let awaited = tokio::time::timeout(READY_TIMEOUT, app.node.datasets.files_awaited()).await;
-    let catching_up = |why: &str| Error::new(Code::Unavailable, format!("this node is catching up: {why}"));
-    if let files @ 1.. =
-        awaited.map_err(|_| catching_up("it is telling the cluster which files it has"))??
-    {
-        return Err(catching_up(&format!(
-            "copies of {files} files are still being made or checked; if that lasts, its disk may be full \
-             while a file has one copy; make room, or add a node that has some"
-        )));
-    }
-    Ok(Json(Ready { nodes: status.members as u64, voters: status.voters.len() as u64 }))
-}
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -81,8 +27,8 @@ pub struct Detail {
 
 /// The nodes, the queue, and the fits with work in hand.
 #[utoipa::path(get, path = "/v1/status", tag = "cluster", params(Detail), responses((status = OK, body = Status)))]
-pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detail>) -> Reply<Status> {
-    let (mut pages, mut fits, mut bytes) = (std::pin::pin!(fits::pages(&app, &caller, 1)), Vec::new(), 0);
+pub async fn status(app: App, Query(detail): Query<Detail>) -> Reply<Status> {
+    let (mut pages, mut fits, mut bytes) = (std::pin::pin!(fits::pages(&app, 1)), Vec::new(), 0);
     while bytes < MOST_LISTED_BYTES
         && let Some(page) = pages.try_next().await?
     {
@@ -95,7 +41,7 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
         }
     }
     // In this order, so that voters who are said to be at rest are the ones that are listed.
-    let (tolerance, status) = (app.ledger.tolerance().await?, app.ledger.status(&caller).await?);
+    let (tolerance, status) = (app.tolerance().await?, app.ledger.status(&app.caller).await?);
     if bytes > super::pacing::FRAME {
         app.holding.reserve(4 * bytes.min(MOST_LISTED_BYTES) as u64).await?;
     }
@@ -103,7 +49,7 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
         Some(false) => status.members.iter().map(|_| Some(Usage::default())).collect(),
         _ => app.node.usage(&status.members).await,
     };
-    if require_operator(&caller).is_err() {
+    if require_operator(&app.caller).is_err() {
         usage.iter_mut().flatten().for_each(|it| it.set_aside = None);
     }
     let gangs = gangs(&status);
@@ -140,25 +86,20 @@ pub async fn status(app: App, Bearer(caller): Bearer, Query(detail): Query<Detai
 /// Have a node finish its runs, hand over its copies and its vote, and exit. For operators.
 #[utoipa::path(post, path = "/v1/nodes/{id}/leave", tag = "cluster", params(("id" = String, Path)),
     responses((status = OK, body = api::Node)))]
-pub async fn leave(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<String>,
-    Key(key): Key,
-) -> Reply<api::Node> {
-    require_operator(&caller)?;
+pub async fn leave(app: App, Path(id): Path<String>, Key(key): Key) -> Reply<api::Node> {
+    require_operator(&app.caller)?;
     let number = u64::from_str_radix(&id, 16).map_err(|_| not_found("node"))?;
     // The key is taken before the node is asked. That the node has agreed is noted under another, which no header can spell.
     if let Some(key) = &key {
-        app.ledger.note_dismissal(&caller, key.clone(), number).await?;
+        app.ledger.note_dismissal(&app.caller, key.clone(), number).await?;
         app.holding.unused_key.lock().take();
     }
     let key = key.map(|key| key + "\nagreed");
     let is_repeat = match key.clone() {
-        Some(key) => app.ledger.has_dismissed(&caller, key, number).await?,
+        Some(key) => app.ledger.has_dismissed(&app.caller, key, number).await?,
         None => false,
     };
-    let status = app.ledger.status(&caller).await?;
+    let status = app.ledger.status(&app.caller).await?;
     let Some(member) = status.members.iter().find(|member| name(member.peer.id) == id) else {
         if !is_repeat && status.lost.iter().any(|lost| lost.peer.id == number) {
             let why =
@@ -179,7 +120,7 @@ pub async fn leave(
         }
     }
     if let Some(key) = key.filter(|_| !is_repeat) {
-        app.ledger.note_dismissal(&caller, key, number).await?;
+        app.ledger.note_dismissal(&app.caller, key, number).await?;
     }
     Ok(Json(api::Node { leaving: true, ..show(member, &status, &gangs(&status), Some(Usage::default())) }))
 }
@@ -187,16 +128,11 @@ pub async fn leave(
 /// Take a lost node off the status and the metrics. It may still come back. For operators.
 #[utoipa::path(delete, path = "/v1/nodes/{id}", tag = "cluster", params(("id" = String, Path)),
     responses((status = OK, body = api::ForgottenNode)))]
-pub async fn forget(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<String>,
-    Key(key): Key,
-) -> Reply<api::ForgottenNode> {
-    require_operator(&caller)?;
+pub async fn forget(app: App, Path(id): Path<String>, Key(key): Key) -> Reply<api::ForgottenNode> {
+    require_operator(&app.caller)?;
     let number = u64::from_str_radix(&id, 16).map_err(|_| ledger::Error::NotFound(ledger::Kind::LostNode))?;
-    app.ledger.forget_node(&caller, key, number).await?;
-    tracing::info!(node = name(number), by = caller.owner, "forgot a lost node");
+    app.ledger.forget_node(&app.caller, key, number).await?;
+    tracing::info!(node = name(number), by = app.caller.owner, "forgot a lost node");
     Ok(Json(api::ForgottenNode { id: name(number) }))
 }
 

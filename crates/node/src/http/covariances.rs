@@ -5,11 +5,11 @@ use axum::Json;
 use serde::Deserialize;
 
 use super::errors::Reply;
-use super::extract::{Bearer, Path, Query};
+use super::extract::{Path, Query};
 
 /// List the covariances that this cluster can fit, with their parameters.
 #[utoipa::path(get, path = "/v1/covariances", tag = "fits", responses((status = OK, body = Covariances)))]
-pub async fn list_covariances(_: Bearer) -> Json<Covariances> {
+pub async fn list_covariances() -> Json<Covariances> {
     Json(Covariances::all())
 }
 
@@ -31,7 +31,6 @@ pub struct Besides {
 #[utoipa::path(get, path = "/v1/covariances/{name}", tag = "fits", params(("name" = String, Path), Besides),
     responses((status = OK, body = Covariance)))]
 pub async fn describe_covariance(
-    _: Bearer,
     Path(name): Path<String>,
     Query(besides): Query<Besides>,
 ) -> Reply<Covariance> {

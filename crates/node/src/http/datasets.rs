@@ -16,17 +16,15 @@ use ledger::{Caller, DatasetId, Doubts, Upload};
 use serde::Deserialize;
 
 use super::app::App;
-use super::body::Arriving;
+use super::body::{Streamed, UPLOAD_BYTES};
 use super::doubles::{Form, Printer};
 use super::errors::Reply;
-use super::extract::{Bearer, Key, Path, Query};
+use super::extract::{Key, Path, Query};
 use super::listing::{self, Range};
 use super::loans::Loan;
-use crate::datasets::{Copies, Download, Incoming, LARGEST_FILE, PART, Verified};
-use crate::{Node, blocking};
+use crate::Node;
+use crate::datasets::{Copies, Download, Incoming, PART, Verified};
 
-/// What an upload has in memory: a part that is arriving, then the buffers of a parser, and then chunks for other nodes.
-pub const UPLOAD_BYTES: u64 = 3 << 20;
 /// What a download has in memory: a part, the next one, and the buffers of the connection and of the system.
 pub const DOWNLOAD_BYTES: u64 = 4 * PART as u64;
 
@@ -54,18 +52,18 @@ impl Codes {
     request_body(content = String, content_type = "text/csv"), responses((status = OK, body = Dataset)))]
 pub async fn upload(
     app: App,
-    Bearer(caller): Bearer,
     Key(key): Key,
     Query(loan): Query<Loan>,
     Query(codes): Query<Codes>,
     Query(form): Query<Form>,
-    body: Body,
+    body: Streamed,
 ) -> Reply<Dataset> {
     let loan = loan.id()?;
-    let (is_screened, incoming) = (codes.are_screened()?, app.node.datasets.receive(&caller, key.clone()));
+    let (is_screened, incoming) =
+        (codes.are_screened()?, app.node.datasets.receive(&app.caller, key.clone()));
     let (copies, _) = take_in(&app, incoming, (body, form), is_screened).await.map_err(|it| it.error)?;
     let dataset = copies
-        .record(|upload| app.ledger.record_dataset(&caller, key.clone(), Upload { loan, ..upload }))
+        .record(|upload| app.ledger.record_dataset(&app.caller, key.clone(), Upload { loan, ..upload }))
         .await?;
     Ok(Json(Dataset { id: dataset.id.to_string(), n: dataset.n as u64 }))
 }
@@ -82,24 +80,22 @@ pub struct Refusal {
 pub async fn take_in(
     app: &App,
     mut incoming: Incoming,
-    (body, form): (Body, Form),
+    (mut body, form): (Streamed, Form),
     is_screened: bool,
 ) -> Result<(Copies<'_>, Option<Checked>), Refusal> {
     let (called_off, owner) = (incoming.called_off(), incoming.owner());
     let (mut found, mut is_of_the_file) = (None, false);
     let copied = async {
-        let mut body = Arriving::new(body, LARGEST_FILE)?;
-        app.holding.reserve(UPLOAD_BYTES).await?;
-        let mut printer = form.printer();
-        incoming.expect(body.declared().filter(|_| printer.is_none()).unwrap_or(0)).await?;
-        while let Some(mut part) = body.next_part(&app.holding).await? {
+        let (declared, mut printer) = (body.begin().await?, form.printer());
+        incoming.expect(declared.filter(|_| printer.is_none()).unwrap_or(0)).await?;
+        while let Some(mut part) = body.next_part().await? {
             if let Some(mut it) = printer {
-                (part, printer) = blocking(move || (it.print(&part), Some(it))).await;
+                (part, printer) = app.aside(move || Ok((it.print(&part), Some(it)))).await?;
             }
+            let _turn = app.turn_on_disk().await?;
             incoming.append(part).await?;
         }
         printer.map_or(Ok(()), Printer::finish)?;
-        app.ledger.confirm_token().await?;
         let check = async |file: Verified| {
             let check = || app.node.datasets.check(&owner, file.clone(), is_screened);
             let checked = app.holding.giving_way(UPLOAD_BYTES, check).await;
@@ -153,17 +149,13 @@ pub fn refuse_doubted_among(
 
 /// List your datasets, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/datasets", tag = "datasets", params(Range), responses((status = OK, body = Datasets)))]
-pub async fn list_datasets(
-    app: App,
-    Bearer(caller): Bearer,
-    Query(range): Query<Range>,
-) -> Result<Response, Error> {
-    let ledger = app.ledger.clone();
+pub async fn list_datasets(app: App, Query(range): Query<Range>) -> Result<Response, Error> {
+    let (ledger, caller) = (app.ledger.clone(), app.caller.clone());
     let pages = listing::pages(range.from.unwrap_or(1), move |from| {
         let (ledger, caller) = (ledger.clone(), caller.clone());
         async move {
             Ok((
-                ledger.datasets(&caller, from).await?.into_iter().map(|it| (it.id, show(it))).collect(),
+                ledger.outlines(&caller, from).await?.into_iter().map(|it| (it.id, show(it))).collect(),
                 true,
             ))
         }
@@ -185,34 +177,27 @@ pub struct Piece {
     responses((status = OK, content_type = "application/octet-stream")))]
 pub async fn content(
     app: App,
-    Bearer(caller): Bearer,
     Path(id): Path<DatasetId>,
     Query(piece): Query<Piece>,
 ) -> Result<impl IntoResponse, Error> {
     let (dataset, ledger, reader) =
-        (app.ledger.dataset(&caller, id).await?, app.node.ledger.clone(), caller.clone());
+        (app.ledger.dataset(&app.caller, id).await?, app.node.ledger.clone(), app.caller.clone());
     // An open file keeps its place on the disk after it has been deleted.
     _ = app.holding.condition.set(Arc::new(move || {
         let (ledger, reader) = (ledger.clone(), reader.clone());
         Box::pin(async move { !matches!(ledger.dataset(&reader, id).await, Err(ledger::Error::NotFound(_))) })
     }));
-    stream(&app, &caller, &dataset, piece).await
+    stream(&app, &dataset, piece).await
 }
 
 /// Sends only bytes that have just been verified. If no node has the next part, the answer breaks off before the
 /// length that it has announced.
-pub async fn stream(
-    app: &App,
-    caller: &Caller,
-    dataset: &ledger::Dataset,
-    piece: Piece,
-) -> Result<Response, Error> {
+pub async fn stream(app: &App, dataset: &ledger::Dataset, piece: Piece) -> Result<Response, Error> {
     let from = piece.from.unwrap_or(0).min(dataset.size);
     let end = from.saturating_add(piece.bytes.unwrap_or(u64::MAX)).min(dataset.size);
-    let begin = || app.node.datasets.download(&caller.owner, dataset, from);
+    let begin = || app.node.datasets.download(&app.caller.owner, dataset, from);
     let (first, download) = app.holding.giving_way(DOWNLOAD_BYTES, begin).await?;
-    app.ledger.confirm_token().await?;
-    let reader = (app.node.clone(), caller.clone(), dataset.id);
+    let reader = (app.node.clone(), app.caller.clone(), dataset.id);
     let parts = stream::try_unfold(
         (from, Some(first), download, reader),
         move |(at, first, mut download, reader)| async move {
@@ -253,25 +238,19 @@ async fn read_on(
 /// Where an anisotropic model of this dataset takes east and north, unless a request has a `centre`.
 #[utoipa::path(get, path = "/v1/datasets/{id}/centre", tag = "datasets", params(("id" = String, Path)),
     responses((status = OK, body = DatasetCentre)))]
-pub async fn centre(app: App, Bearer(caller): Bearer, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
-    let dataset = app.ledger.dataset(&caller, id).await?;
-    let _turn = app.checks.take(&caller, 1).await?;
-    let centre = app.node.datasets.centre(&caller, &dataset).await?.map_err(invalid)?;
-    app.ledger.confirm_token().await?;
+pub async fn centre(app: App, Path(id): Path<DatasetId>) -> Reply<DatasetCentre> {
+    let dataset = app.ledger.dataset(&app.caller, id).await?;
+    let _turn = app.turn_to_check().await?;
+    let centre = app.node.datasets.centre(&app.caller, &dataset).await?.map_err(invalid)?;
     Ok(Json(DatasetCentre { centre }))
 }
 
 /// Delete a dataset that no fit is at work on. Its fits keep their results, and take no more evaluations.
 #[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
     responses((status = OK, body = StoredDataset)))]
-pub async fn delete_dataset(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<DatasetId>,
-    Key(key): Key,
-) -> Reply<StoredDataset> {
-    let dataset = app.ledger.delete_dataset(&caller, key, id).await?;
-    tracing::info!(dataset = id, by = caller.owner, "deleted a dataset");
+pub async fn delete_dataset(app: App, Path(id): Path<DatasetId>, Key(key): Key) -> Reply<StoredDataset> {
+    let dataset = app.ledger.delete_dataset(&app.caller, key, id).await?;
+    tracing::info!(dataset = id, by = app.caller.owner, "deleted a dataset");
     Ok(Json(show(dataset)))
 }
 

@@ -6,14 +6,14 @@ use api::{Code, Error, Evaluation, Evaluations, NewEvaluation, Report};
 use axum::Json;
 use axum::response::Response;
 use futures_util::{Stream, TryStreamExt, stream};
-use ledger::{Caller, EvaluationState, FitId, NewSites, Submission, Upload};
+use ledger::{EvaluationState, FitId, NewSites, Submission, Upload};
 use optimizer::PROMISED;
 use serde::Deserialize;
 
 use super::app::App;
 use super::datasets::{refuse_doubted, refuse_doubted_among};
 use super::errors::Reply;
-use super::extract::{Bearer, Document, Key, Path, Query};
+use super::extract::{Document, Key, Path, Query};
 use super::listing::{self, Range};
 use super::submitter::{Place, Submitter};
 use crate::pricing;
@@ -28,21 +28,21 @@ const LONGEST_REQUEST: usize = 12 << 20;
     request_body = NewEvaluation, responses((status = OK, body = Evaluation)))]
 pub async fn submit(
     app: App,
-    Submitter { caller, key, fit, latest }: Submitter,
+    Submitter { key, fit, latest }: Submitter,
     Document(request): Document<NewEvaluation, LONGEST_REQUEST>,
 ) -> Reply<Evaluation> {
     let fit @ ledger::Fit { id, .. } = fit?;
     // The key comes first: what the request names may have been deleted since it took effect.
     if let Some(key) = key.clone()
         && app.holding.unused_key.lock().is_none()
-        && let Some(first) = app.ledger.evaluation_by_key(&caller, key).await?
+        && let Some(first) = app.ledger.evaluation_by_key(&app.caller, key).await?
     {
         let asked = app.aside(move || Asked::of(request).map(|(asked, _)| records::encode(&asked))).await?;
         return again(&first, id, &asked);
     }
     refuse_doubted(&fit.doubts, &request.model()?, request.mean.as_ref(), &request.marks())?;
     let predict_at = match request.predict_at.as_ref().map(|id| id.parse()) {
-        Some(Ok(id)) => Some(app.ledger.dataset(&caller, id).await?),
+        Some(Ok(id)) => Some(app.ledger.dataset(&app.caller, id).await?),
         Some(Err(_)) => return Err(api::invalid("`predict_at` must be the id of a dataset")),
         None => None,
     };
@@ -60,22 +60,21 @@ pub async fn submit(
     let (submission, apart) = app.aside(price).await?;
     let to = pricing::Destination { fit: id, census, is_search: false };
     let submission =
-        pricing::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&caller), submission)
+        pricing::for_its_fit((&app.ledger, machine), to, app.ledger.most_seconds(&app.caller), submission)
             .await?;
     let (known, by) = ((census, earlier.as_ref()), (&app.ledger, machine));
-    let submission = Box::pin(batches::in_its_batch(by, (&caller, &fit), known, submission)).await?;
+    let submission = Box::pin(batches::in_its_batch(by, (&app.caller, &fit), known, submission)).await?;
     let Some(columns) = apart else {
-        let requests = app.node.recent_points.of(&app.ledger, &caller, id);
+        let requests = app.node.recent_points.of(&app.ledger, &app.caller, id);
         let submission = Box::pin(neighbours::foreseen(requests, (&fit, machine), submission)).await?;
-        let submitted = app.ledger.submit(&caller, key, id, submission).await?;
+        let submitted = app.ledger.submit(&app.caller, key, id, submission).await?;
         requests.note(&submitted);
         return show(&submitted).map(Json);
     };
-    // So long a body may have taken a while to come.
-    app.ledger.confirm_token().await?;
     let with = |sites: Upload| Submission { sites: Some(NewSites::File(sites.into())), ..submission.clone() };
-    let copies = maps::store_sites(&app.node, (&caller, key.clone()), columns).await?;
-    show(&copies.record(|sites| app.ledger.submit(&caller, key.clone(), id, with(sites))).await?).map(Json)
+    let copies = maps::store_sites(&app.node, (&app.caller, key.clone()), columns).await?;
+    show(&copies.record(|sites| app.ledger.submit(&app.caller, key.clone(), id, with(sites))).await?)
+        .map(Json)
 }
 
 /// The `first` evaluation that had a request's key, if it is in the same `fit` and `asked` the same.
@@ -89,21 +88,19 @@ fn again(first: &ledger::Evaluation, fit: FitId, asked: &[u8]) -> Reply<Evaluati
     responses((status = OK, body = Evaluations)))]
 pub async fn list_evaluations(
     app: App,
-    Bearer(caller): Bearer,
     Path(id): Path<FitId>,
     Query(range): Query<Range>,
 ) -> Result<Response, Error> {
-    listing::json(&app, "evaluations", range, pages(&app, &caller, id, range.from.unwrap_or(0))).await
+    listing::json(&app, "evaluations", range, pages(&app, id, range.from.unwrap_or(0))).await
 }
 
 /// A fit's evaluations without their predictions. The final ones come before all the others.
 pub fn pages(
     app: &App,
-    caller: &Caller,
     fit: FitId,
     from: u64,
 ) -> impl Stream<Item = Result<Vec<(u64, Evaluation)>, Error>> + use<> {
-    let (ledger, caller) = (app.ledger.clone(), caller.clone());
+    let (ledger, caller) = (app.ledger.clone(), app.caller.clone());
     let pages = listing::pages(from, move |from| {
         let (ledger, caller) = (ledger.clone(), caller.clone());
         async move {
@@ -139,12 +136,11 @@ pub struct Wait {
     params(("id" = String, Path), ("seq" = u64, Path), Wait), responses((status = OK, body = Evaluation)))]
 pub async fn follow_evaluation(
     app: App,
-    Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
     Query(Wait { wait, stamp }): Query<Wait>,
 ) -> Reply<Evaluation> {
-    let (wait, _place) = app.wait(&caller, wait)?;
-    let evaluation = app.ledger.evaluation(&caller, id, seq, wait).await?;
+    let (wait, _place) = app.wait(wait)?;
+    let evaluation = app.ledger.evaluation(&app.caller, id, seq, wait).await?;
     if stamp.is_some_and(|stamp| stamp != evaluation.submitted) {
         let message =
             "the cluster was restored or recovered meanwhile, and has lost this evaluation; submit it again";
@@ -177,29 +173,24 @@ pub async fn with_progress(app: &App, evaluation: ledger::Evaluation) -> Result<
     params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = Evaluation)))]
 pub async fn cancel_evaluation(
     app: App,
-    Bearer(caller): Bearer,
     Path((id, seq)): Path<(FitId, u64)>,
     Key(key): Key,
 ) -> Reply<Evaluation> {
-    show(&app.ledger.cancel_evaluation(&caller, key, id, seq).await?).map(Json)
+    show(&app.ledger.cancel_evaluation(&app.caller, key, id, seq).await?).map(Json)
 }
 
 /// The timeline of a recent evaluation that asked for one, in the Chrome format that Perfetto opens.
 #[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}/trace", tag = "evaluations",
     params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = Object)))]
-pub async fn trace(
-    app: App,
-    Bearer(caller): Bearer,
-    Path((id, seq)): Path<(FitId, u64)>,
-) -> Result<Response, Error> {
+pub async fn trace(app: App, Path((id, seq)): Path<(FitId, u64)>) -> Result<Response, Error> {
     let missing = |why| Error::new(Code::NotFound, format!("there is no trace: {why}"));
-    let EvaluationState::Saved(answer) = app.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?.state
+    let EvaluationState::Saved(answer) =
+        app.ledger.evaluation(&app.caller, id, seq, Duration::ZERO).await?.state
     else {
         return Err(missing("the evaluation is not saved"));
     };
     let location = Saved::read(&answer)?.trace.ok_or_else(|| missing("submit with \"trace\": true"))?;
     app.holding.reserve(super::datasets::DOWNLOAD_BYTES).await?;
-    app.ledger.confirm_token().await?;
     let pieces = stream::try_unfold((app.node.clone(), 0), move |(node, offset)| async move {
         let piece = node.traces.piece(location, offset).await;
         let piece = piece.ok_or_else(|| missing("its node no longer has it; submit again"))?;

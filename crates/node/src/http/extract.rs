@@ -2,17 +2,14 @@
 
 use api::{Code, Error, Shape, invalid};
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::Method;
 use axum::http::request::Parts;
-use axum::http::{Method, header};
-use ledger::{Caller, Digest, Ledger, Role};
+use ledger::{Caller, Role};
 use serde::de::DeserializeOwned;
 
 use super::app::App;
 use super::body::Arriving;
 use super::errors::not_found;
-use super::holding::Holding;
-use super::room::Pass;
-use crate::secrets::Secrets;
 
 /// Who owns the work of the token that the nodes were started with.
 pub const OPERATOR: &str = "operator";
@@ -35,37 +32,7 @@ pub fn require_operator(caller: &Caller) -> Result<(), ledger::Error> {
     if caller.role == Role::Operator { Ok(()) } else { Err(ledger::Error::Forbidden) }
 }
 
-/// Whom the bearer token stands for.
-pub struct Bearer(pub Caller);
-
-impl Bearer {
-    /// The hash of a request's token.
-    pub fn hash(parts: &Parts) -> Result<Digest, Error> {
-        let value =
-            parts.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
-        let token = value.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        let missing = || Error::new(Code::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`");
-        Ok(Secrets::hash(token.ok_or_else(missing)?.1.trim()))
-    }
-}
-
-impl FromRequestParts<App> for Bearer {
-    type Rejection = Error;
-
-    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
-        let hash = Self::hash(parts)?;
-        let (caller, hash) = if app.node.secrets.is_operator(&hash) {
-            (operator(), None)
-        } else {
-            (app.node.ledger.authenticate(hash).await?.ok_or(ledger::Error::Revoked)?, Some(hash))
-        };
-        parts.extensions.get().inspect(|pass: &&Pass| pass.vouch(&caller.owner));
-        Holding::of(&parts.extensions).bearer.get_or_init(|| (caller.clone(), hash));
-        Ok(Self(caller))
-    }
-}
-
-/// The `Idempotency-Key` header. It must follow a [`Bearer`].
+/// The `Idempotency-Key` header.
 pub struct Key(pub Option<String>);
 
 impl Key {
@@ -78,24 +45,24 @@ impl Key {
         }
     }
 
-    /// Notes in the request's `holding` if no try has used it.
-    pub async fn look_up(&self, ledger: &Ledger, holding: &Holding) -> Result<(), Error> {
-        if let Some(((caller, _), key)) = holding.bearer.get().zip(self.0.clone())
-            && !ledger.is_used(caller, key.clone()).await?
+    /// Notes in the request's holding if no try has used it.
+    pub async fn look_up(&self, app: &App) -> Result<(), Error> {
+        if let Some(key) = self.0.clone()
+            && !app.ledger.is_used(&app.caller, key.clone()).await?
         {
-            *holding.unused_key.lock() = Some(key);
+            *app.holding.unused_key.lock() = Some(key);
         }
         Ok(())
     }
 }
 
-impl FromRequestParts<App> for Key {
+impl FromRequestParts<()> for Key {
     type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
+    async fn from_request_parts(parts: &mut Parts, (): &()) -> Result<Self, Error> {
         let key = Self::of(parts)?;
         if parts.method == Method::POST {
-            key.look_up(&app.node.ledger, &Holding::of(&parts.extensions)).await?;
+            key.look_up(&App::of(&parts.extensions)).await?;
         }
         Ok(key)
     }
@@ -126,17 +93,17 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// A JSON body, whatever its `Content-Type` says, so that a bare `curl -d` works. It must follow a [`Bearer`].
+/// A JSON body, whatever its `Content-Type` says, so that a bare `curl -d` works.
 pub struct Document<T, const LIMIT: usize = LONGEST_JSON>(pub T);
 
-impl<T: DeserializeOwned + Send + 'static, const LIMIT: usize> FromRequest<App> for Document<T, LIMIT> {
+impl<T: DeserializeOwned + Send + 'static, const LIMIT: usize> FromRequest<()> for Document<T, LIMIT> {
     type Rejection = Error;
 
-    async fn from_request(request: Request, app: &App) -> Result<Self, Error> {
-        let (parts, body) = request.into_parts();
-        let (mut body, holding) = (Arriving::new(body, LIMIT as u64)?, Holding::of(&parts.extensions));
+    async fn from_request(request: Request, (): &()) -> Result<Self, Error> {
+        let app = App::of(request.extensions());
+        let (mut body, holding) = (Arriving::new(request.into_body(), LIMIT as u64)?, &app.holding);
         let (length, mut bytes) = (body.declared().map_or(LIMIT, |length| length as usize), Vec::new());
-        body.read_up_to(LONGEST_JSON + 1, &mut bytes, &holding).await?;
+        body.read_up_to(LONGEST_JSON + 1, &mut bytes, holding).await?;
         if bytes.len() <= LONGEST_JSON {
             return parse(&bytes).map(Self);
         }
@@ -144,8 +111,7 @@ impl<T: DeserializeOwned + Send + 'static, const LIMIT: usize> FromRequest<App> 
         let parsed = (NUMBER_BYTES * MOST_NUMBERS.min(length / 2)).max(length) + STRING_BYTES * MOST_STRINGS;
         holding.reserve((length + parsed) as u64).await?;
         bytes.reserve_exact(length - bytes.len());
-        body.read_up_to(usize::MAX, &mut bytes, &holding).await?;
-        let app = App { holding, ..app.clone() };
+        body.read_up_to(usize::MAX, &mut bytes, holding).await?;
         app.aside(move || check_long(&bytes).and_then(|()| parse(&bytes))).await.map(Self)
     }
 }

@@ -7,7 +7,7 @@ use api::{DeletedFit, Effects, Error, Evaluation, Fit, FitState, Fits, Meaning, 
 use axum::Json;
 use axum::response::Response;
 use futures_util::{Stream, TryStreamExt};
-use ledger::{Caller, DatasetId, FitId};
+use ledger::{DatasetId, FitId};
 use optimizer::{Estimate, Scale, Search, Value};
 use serde::Deserialize;
 
@@ -15,7 +15,7 @@ use super::app::App;
 use super::datasets::refuse_doubted;
 use super::errors::{Reply, not_found};
 use super::evaluations;
-use super::extract::{Bearer, Document, Key, Path, Query};
+use super::extract::{Document, Key, Path, Query};
 use super::holding::PATIENCE_WITH_RUNS;
 use super::listing::{self, Range};
 use super::loans::Loan;
@@ -34,7 +34,6 @@ const LONGEST_CHECK: Duration = Duration::from_secs(3);
     responses((status = OK, body = Fit)))]
 pub async fn open_fit(
     app: App,
-    Bearer(caller): Bearer,
     Key(key): Key,
     Query(loan): Query<Loan>,
     Document(NewFit { dataset, mut optimize }): Document<NewFit>,
@@ -42,7 +41,7 @@ pub async fn open_fit(
     let dataset = dataset.parse().map_err(|_| not_found("dataset"))?;
     match (loan.id()?, &optimize) {
         (Some(loan), None) => {
-            return show(&app.ledger.lend_fit(&caller, key, dataset, loan).await?).map(Json);
+            return show(&app.ledger.lend_fit(&app.caller, key, dataset, loan).await?).map(Json);
         }
         (Some(_), Some(_)) => {
             return Err(api::invalid("a fit that the cluster optimizes is kept; drop `loan`"));
@@ -58,17 +57,17 @@ pub async fn open_fit(
     // The key comes first: the dataset may have been deleted since the request took effect.
     if let (Some(key), Some(optimize)) = (key.clone(), &optimize)
         && app.holding.unused_key.lock().is_none()
-        && let Some(first) = app.ledger.fit_by_key(&caller, key).await?
+        && let Some(first) = app.ledger.fit_by_key(&app.caller, key).await?
     {
-        let is_same = first.dataset == dataset && is_search_of(&app, &caller, &first, optimize).await?;
+        let is_same = first.dataset == dataset && is_search_of(&app, &first, optimize).await?;
         return if is_same { show(&first).map(Json) } else { Err(ledger::Error::KeyReused.into()) };
     }
     let result_bytes =
         sizes::estimate(api::Mean::model(optimize.as_ref().and_then(|it| it.mean.as_ref())).terms());
     let search = match optimize {
         Some(optimize) => {
-            let options = resolve_search(&app, &caller, dataset, optimize).await?;
-            let census = requests::census(&app.ledger.dataset(&caller, dataset).await?);
+            let options = resolve_search(&app, dataset, optimize).await?;
+            let census = requests::census(&app.ledger.dataset(&app.caller, dataset).await?);
             let needs_format_23 =
                 records::needs_format_23(&options, (&options.model()?, &options.marks()), census);
             Some(ledger::NewSearch { spec: records::encode(&options), result_bytes, needs_format_23 })
@@ -76,11 +75,11 @@ pub async fn open_fit(
         None => None,
     };
     let (was_lent, fit) =
-        tokio::join!(app.ledger.is_lent(dataset), app.ledger.create_fit(&caller, key, dataset, search));
+        tokio::join!(app.ledger.is_lent(dataset), app.ledger.create_fit(&app.caller, key, dataset, search));
     let fit = fit?;
     // The fit now keeps the dataset beyond its loans. It stands even if the holders cannot note that.
     if was_lent == Ok(true)
-        && let Ok(dataset) = app.ledger.dataset(&caller, dataset).await
+        && let Ok(dataset) = app.ledger.dataset(&app.caller, dataset).await
     {
         drop(app.node.datasets.have_noted(&dataset).await);
     }
@@ -89,12 +88,7 @@ pub async fn open_fit(
 
 /// Whether a fit was opened with these options. Its record may have been written by an earlier release, and may have a
 /// centre and automatic effects that a node filled in.
-async fn is_search_of(
-    app: &App,
-    caller: &Caller,
-    fit: &ledger::Fit,
-    asked: &Optimize,
-) -> Result<bool, Error> {
+async fn is_search_of(app: &App, fit: &ledger::Fit, asked: &Optimize) -> Result<bool, Error> {
     let Some(spec) = &fit.spec else { return Ok(false) };
     let saved = records::decode::<Optimize>(spec)?;
     let effects = asked.effects.clone().or(saved.effects.filter(|it| *it == Effects::Automatic));
@@ -110,7 +104,7 @@ async fn is_search_of(
     if !agrees(&Optimize { centre: saved.centre, ..asked.clone() }) {
         return Ok(false);
     }
-    match resolve_search(app, caller, fit.dataset, asked.clone()).await {
+    match resolve_search(app, fit.dataset, asked.clone()).await {
         // Without the dataset, nothing tells a centre that was filled in from one that was given.
         Err(error) if error.code == api::Code::NotFound => Ok(asked.centre.is_none()),
         resolved => Ok(agrees(&resolved?)),
@@ -121,16 +115,11 @@ async fn is_search_of(
 ///
 /// The driver makes the same check. So a node that has no memory or time for it leaves it to that, and only finds the centre. And
 /// options that suit a sample of a large dataset are not held against the rest.
-async fn resolve_search(
-    app: &App,
-    caller: &Caller,
-    dataset: DatasetId,
-    mut optimize: Optimize,
-) -> Result<Optimize, Error> {
+async fn resolve_search(app: &App, dataset: DatasetId, mut optimize: Optimize) -> Result<Optimize, Error> {
     if optimize.model().is_ok_and(|model| model.has_time()) {
         optimize.effects.get_or_insert(Effects::Automatic);
     }
-    let dataset = app.ledger.dataset(caller, dataset).await?;
+    let dataset = app.ledger.dataset(&app.caller, dataset).await?;
     requests::check_tile(optimize.tile, dataset.n)?;
     refuse_doubted(
         &dataset.doubts,
@@ -138,7 +127,7 @@ async fn resolve_search(
         optimize.mean.as_ref(),
         &optimize.marks(),
     )?;
-    let _turn = app.checks.take(caller, 1).await?;
+    let _turn = app.turn_to_check().await?;
     let (terms, marks) = (sizes::searched_terms(&optimize), optimize.marks());
     let what = "the search for a starting point";
     let threads = sizes::search_threads(app.node.machine.threads, app.node.account.budget.work);
@@ -147,7 +136,7 @@ async fn resolve_search(
     let asked = optimize.clone();
     let with_centre = || async {
         let centre = match asked.centre {
-            None if is_anisotropic => match app.node.datasets.centre(caller, &dataset).await? {
+            None if is_anisotropic => match app.node.datasets.centre(&app.caller, &dataset).await? {
                 Err(geometry::DataError::CentreInPlane) => None,
                 found => Some(found.map_err(api::invalid)?),
             },
@@ -173,7 +162,7 @@ async fn resolve_search(
     };
     let check = |thinning: usize| {
         let need = (sizes::check(dataset.n / thinning, terms, &marks), what);
-        app.node.datasets.examine(caller, (&dataset, thinning), need, unchecked, resolve.clone())
+        app.node.datasets.examine(&app.caller, (&dataset, thinning), need, unchecked, resolve.clone())
     };
     // A sample may lack what the options need, such as a rare level. So only all the rows can refuse them.
     let passes_sparsely = async || match dataset.n / CHECKED_ROWS {
@@ -191,22 +180,14 @@ async fn resolve_search(
 
 /// List your fits, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/fits", tag = "fits", params(Range), responses((status = OK, body = Fits)))]
-pub async fn list_fits(
-    app: App,
-    Bearer(caller): Bearer,
-    Query(range): Query<Range>,
-) -> Result<Response, Error> {
+pub async fn list_fits(app: App, Query(range): Query<Range>) -> Result<Response, Error> {
     let shown = |page: Vec<(u64, ledger::Fit)>| page.iter().map(|(id, fit)| (*id, labelled(fit))).collect();
-    let pages = pages(&app, &caller, range.from.unwrap_or(1)).map_ok(shown);
+    let pages = pages(&app, range.from.unwrap_or(1)).map_ok(shown);
     listing::json::<Fit>(&app, "fits", range, pages).await
 }
 
-pub fn pages(
-    app: &App,
-    caller: &Caller,
-    from: FitId,
-) -> impl Stream<Item = Result<Vec<(u64, ledger::Fit)>, Error>> + use<> {
-    let (ledger, caller) = (app.ledger.clone(), caller.clone());
+pub fn pages(app: &App, from: FitId) -> impl Stream<Item = Result<Vec<(u64, ledger::Fit)>, Error>> + use<> {
+    let (ledger, caller) = (app.ledger.clone(), app.caller.clone());
     listing::pages(from, move |from| {
         let (ledger, caller) = (ledger.clone(), caller.clone());
         async move { Ok((ledger.fits(&caller, from).await?.into_iter().map(|fit| (fit.id, fit)).collect(), true)) }
@@ -225,18 +206,13 @@ pub struct Follow {
 /// A fit, as soon as it has ended or the wait is over.
 #[utoipa::path(get, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path), Follow),
     responses((status = OK, body = Fit)))]
-pub async fn follow_fit(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<FitId>,
-    Query(follow): Query<Follow>,
-) -> Reply<Fit> {
-    let (wait, _place) = app.wait(&caller, follow.wait)?;
-    let fit = app.ledger.fit_beyond(&caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
+pub async fn follow_fit(app: App, Path(id): Path<FitId>, Query(follow): Query<Follow>) -> Reply<Fit> {
+    let (wait, _place) = app.wait(follow.wait)?;
+    let fit = app.ledger.fit_beyond(&app.caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
     let mut shown = show(&fit)?;
     if shown.parameters.is_none() && fit.settled > 0 {
         let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
-        let (mut pages, mut best) = (pin!(evaluations::pages(&app, &caller, id, 0)), None);
+        let (mut pages, mut best) = (pin!(evaluations::pages(&app, id, 0)), None);
         while let Some(page) = pages.try_next().await? {
             // While the search runs, its progress must have a number. Where rescaling blurs that, the evaluation's own will do.
             let is_shown = |peak: &Value| shown.state != FitState::Running || peak.vouched().is_some();
@@ -254,7 +230,7 @@ pub async fn follow_fit(
     }
     if shown.state == FitState::Running && fit.settled < fit.submitted {
         // Such remarks are no reason to fail the request.
-        if let Ok(oldest) = app.ledger.evaluation(&caller, id, fit.settled, Duration::ZERO).await
+        if let Ok(oldest) = app.ledger.evaluation(&app.caller, id, fit.settled, Duration::ZERO).await
             && let Ok(oldest) = evaluations::with_progress(&app, oldest).await
         {
             (shown.waiting_for, shown.notice) = (shown.waiting_for.or(oldest.waiting_for), oldest.notice);
@@ -278,26 +254,16 @@ pub fn peak(spec: Option<&Optimize>, n: usize, it: &Evaluation) -> Option<Value>
 /// Cancel a fit and its unfinished evaluations. What is saved stays.
 #[utoipa::path(post, path = "/v1/fits/{id}/cancel", tag = "fits", params(("id" = String, Path)),
     responses((status = OK, body = Fit)))]
-pub async fn cancel_fit(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<FitId>,
-    Key(key): Key,
-) -> Reply<Fit> {
-    Ok(Json(listed(&app.ledger.cancel_fit(&caller, key, id).await?)))
+pub async fn cancel_fit(app: App, Path(id): Path<FitId>, Key(key): Key) -> Reply<Fit> {
+    Ok(Json(listed(&app.ledger.cancel_fit(&app.caller, key, id).await?)))
 }
 
 /// Erase a fit that is not at work, with all its results.
 #[utoipa::path(delete, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path)),
     responses((status = OK, body = DeletedFit)))]
-pub async fn delete_fit(
-    app: App,
-    Bearer(caller): Bearer,
-    Path(id): Path<FitId>,
-    Key(key): Key,
-) -> Reply<DeletedFit> {
-    app.ledger.delete_fit(&caller, key, id).await?;
-    tracing::info!(fit = id, by = caller.owner, "deleted a fit");
+pub async fn delete_fit(app: App, Path(id): Path<FitId>, Key(key): Key) -> Reply<DeletedFit> {
+    app.ledger.delete_fit(&app.caller, key, id).await?;
+    tracing::info!(fit = id, by = app.caller.owner, "deleted a fit");
     Ok(Json(DeletedFit { id: id.to_string() }))
 }
 

@@ -7,12 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use api::{Code, Error};
-use axum::http::Extensions;
 use futures_util::future::BoxFuture;
-use ledger::{Caller, Digest, LONGEST_PAGE};
+use ledger::{CallKind, Digest, LONGEST_PAGE, Outcome};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
+use super::sessions::{Bearer, Session};
 use crate::memory::Account;
 use crate::shares::{Claim, Shares};
 
@@ -36,8 +36,7 @@ pub struct Holding {
     shares: Shares,
     /// The most that one request may hold, which leaves a quarter for the others.
     pub largest: u64,
-    /// Once the token has been checked. With its hash, if it is one that can be revoked.
-    pub bearer: OnceLock<(Caller, Option<Digest>)>,
+    pub bearer: Bearer,
     /// The idempotency key of a POST, if no try had used it when this one began.
     pub unused_key: Mutex<Option<String>>,
     pub condition: OnceLock<Condition>,
@@ -45,25 +44,21 @@ pub struct Holding {
 }
 
 impl Holding {
-    pub fn new(account: &Account) -> Arc<Self> {
+    pub fn new(account: &Account, session: Arc<Session>) -> Arc<Self> {
         let (shares, largest) = (account.requests.clone(), account.budget.requests / 4 * 3);
         Arc::new(Self {
             shares,
             largest,
-            bearer: OnceLock::new(),
+            bearer: Bearer::new(session),
             unused_key: Mutex::default(),
             condition: OnceLock::new(),
             claims: Mutex::default(),
         })
     }
 
-    pub fn of(extensions: &Extensions) -> Arc<Self> {
-        extensions.get::<Arc<Self>>().expect("every request is given one").clone()
-    }
-
     /// Waits until the request holds at least `bytes`.
     pub async fn reserve(&self, bytes: u64) -> Result<(), Error> {
-        let (held, owner) = (self.held(), self.bearer.get().map_or("", |(caller, _)| &caller.owner));
+        let (held, owner) = (self.held(), &self.bearer.session.caller.owner);
         if bytes > self.largest {
             let (needed, largest) = (bytes.div_ceil(1 << 20), self.largest >> 20);
             let message = format!(
@@ -115,6 +110,15 @@ impl Holding {
         }
     }
 
+    /// For a request that has reserved `bytes`, and is not using them at this moment. If they are all that it holds and
+    /// another analyst waits for them, it gives them up, and waits for its turn to have them again.
+    pub async fn make_way(&self, bytes: u64) -> Result<(), Error> {
+        if self.held() <= bytes && self.is_in_the_way() {
+            self.keep(0);
+        }
+        self.reserve(bytes).await
+    }
+
     /// Gives back all but `bytes`.
     pub fn keep(&self, mut bytes: u64) {
         self.claims.lock().retain_mut(|claim| {
@@ -146,6 +150,13 @@ impl ledger::Room for Holding {
     }
 
     fn token(&self) -> Option<Digest> {
-        self.bearer.get()?.1
+        self.bearer.session.token
+    }
+
+    fn call<'a>(&'a self, kind: CallKind, call: BoxFuture<'a, Outcome>) -> BoxFuture<'a, Outcome> {
+        if kind == CallKind::Wait {
+            self.keep(0);
+        }
+        Box::pin(self.bearer.call(kind, call))
     }
 }

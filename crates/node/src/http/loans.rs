@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Bearer, Path};
+use super::extract::Path;
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -36,7 +36,7 @@ fn id_of(name: &str) -> LoanId {
 /// Delete your fits of a loan, at work or not, and those of its datasets and results that nothing else wants.
 #[utoipa::path(delete, path = "/v1/loans/{name}", tag = "datasets", params(("name" = String, Path)),
     responses((status = OK, body = EndedLoan)))]
-pub async fn end_loan(app: App, Bearer(caller): Bearer, Path(name): Path<String>) -> Reply<EndedLoan> {
-    app.ledger.end_loan(&caller, id_of(&name)).await?;
+pub async fn end_loan(app: App, Path(name): Path<String>) -> Reply<EndedLoan> {
+    app.ledger.end_loan(&app.caller, id_of(&name)).await?;
     Ok(Json(EndedLoan {}))
 }

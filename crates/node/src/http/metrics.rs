@@ -14,10 +14,12 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::app::{App, Exchange, Requests};
-use super::cluster::VOTERS_TO_SPARE_ONE;
-use super::extract::{Bearer, operator};
+use super::extract::{operator, require_operator};
+use super::ready::VOTERS_TO_SPARE_ONE;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// An analyst sees the memory of work rounded up to one of so many steps.
+const COARSE_STEPS: u64 = 16;
 
 /// Counts and logs each request.
 pub async fn observe(State(requests): State<Requests>, request: Request, next: Next) -> Response {
@@ -34,13 +36,13 @@ pub async fn observe(State(requests): State<Requests>, request: Request, next: N
 /// This node's metrics.
 #[utoipa::path(get, path = "/metrics", tag = "cluster",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
-pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
+pub async fn node_metrics(app: App) -> Result<Response, Error> {
     let (usage, traffic) = (app.node.own_usage(), app.node.traffic());
     let assigned = app.ledger.assignments().borrow().clone();
     let mut registry = Registry::with_prefix("cholla");
     let build = [("version", env!("CARGO_PKG_VERSION")), ("arithmetic", tile::arithmetic())];
     registry.register("build", "The program and its kernels", Info::new(build));
-    registry.register("http_requests", "Requests answered", app.requests.clone());
+    registry.register("http_requests", "Requests answered", app.common.requests.clone());
     registry.register(
         "retries",
         "Attempts that ended on this node without an answer",
@@ -68,33 +70,48 @@ pub async fn node_metrics(app: App, _: Bearer) -> Result<Response, Error> {
             app.node.datasets.damage_found(),
         ),
     ];
-    let gauges = [
+    // The memory that work takes follows from the size of its dataset, so an analyst sees only how full the node is.
+    let is_operator = require_operator(&app.caller).is_ok();
+    let step = if is_operator { 1 } else { app.node.account.budget.memory / COARSE_STEPS };
+    let memory = |bytes: u64| bytes.next_multiple_of(step);
+    let mut gauges = vec![
         ("member", "1 while this node is a member of the cluster", u64::from(assigned.me.is_some())),
         ("workers", "Worker threads", app.node.workers() as u64),
         ("runs", "Gangs that this node is in", assigned.runs.len() as u64),
-        ("admitted_bytes", "Memory admitted to those runs", assigned.runs.iter().map(|run| run.memory).sum()),
-        ("reserved_bytes", "Memory that runs and searches have reserved", app.node.account.reserved_bytes()),
-        ("request_bytes", "Memory that bodies and answers have reserved", app.node.account.requests.used()),
-        ("cached_bytes", "Memory in caches that can be evicted", app.node.account.cached_bytes()),
-        ("peak_resident_bytes", "The most memory that the process has had", usage.peak_rss_bytes),
         (
-            "peak_sites",
-            "The most sites of one dataset that evaluations have held here",
-            app.node.datasets.peak_sites() as u64,
+            "admitted_bytes",
+            "Memory admitted to those runs",
+            memory(assigned.runs.iter().map(|run| run.memory).sum()),
         ),
+        (
+            "reserved_bytes",
+            "Memory that runs and searches have reserved",
+            memory(app.node.account.reserved_bytes()),
+        ),
+        (
+            "request_bytes",
+            "Memory that bodies and answers have reserved",
+            memory(app.node.account.requests.used()),
+        ),
+        ("cached_bytes", "Memory in caches that can be evicted", memory(app.node.account.cached_bytes())),
+        ("peak_resident_bytes", "The most memory that the process has had", usage.peak_rss_bytes),
         ("optimizers", "Fits that this node drives", assigned.drives.len() as u64),
         ("owed_copies", "Datasets that this node has yet to save", assigned.owed_copies as u64),
     ];
+    if is_operator {
+        let help = "The most sites of one dataset that evaluations have held here";
+        gauges.push(("peak_sites", help, app.node.datasets.peak_sites() as u64));
+    }
     render(registry, &counters, &gauges)
 }
 
 /// The cluster's metrics, which are the same from every node.
 #[utoipa::path(get, path = "/metrics/cluster", tag = "cluster",
     responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
-pub async fn cluster_metrics(app: App, _: Bearer) -> Result<Response, Error> {
+pub async fn cluster_metrics(app: App) -> Result<Response, Error> {
     // Only totals are shown, so a scraper need not hold an operator's token.
+    let can_lose = app.tolerance().await?;
     let status = app.ledger.status(&operator()).await?;
-    let can_lose = app.ledger.tolerance().await?;
     let members = || status.members.iter();
     let living_voters = members().filter(|member| status.voters.contains(&member.peer.address)).count();
     // A lost voter soon gives up its seat. If that leaves no voter to spare, the seat counts until it is filled or forgotten.

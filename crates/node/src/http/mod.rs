@@ -1,4 +1,4 @@
-//! The HTTP API. Every node serves all of it, and keeps nothing between requests.
+//! The HTTP API. Every node serves all of it, and keeps nothing between requests. All but a few routes are behind the `gate`.
 
 mod app;
 mod backup;
@@ -11,8 +11,10 @@ mod errors;
 mod evaluations;
 mod extract;
 mod fits;
+mod gate;
 mod history;
 mod holding;
+mod lanes;
 mod listing;
 mod loans;
 mod metrics;
@@ -20,11 +22,14 @@ mod openapi;
 mod pacing;
 mod page;
 mod quotas;
+mod ready;
 mod refusals;
 mod room;
+mod rounds;
 mod runs;
 mod scores;
 mod server;
+mod sessions;
 mod socket;
 mod submitter;
 mod tables;
@@ -43,21 +48,21 @@ use tokio_rustls::TlsAcceptor;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::app::App;
+use self::app::Common;
+use self::ready::Readiness;
 use crate::Node;
 
 /// Answers the clients that connect to `listener`.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
-    let app = App::new(node);
-    let connections = app.node.account.budget.connections.min(crate::host::open_files() / 2) as usize;
-    let router = router()
-        .layer(middleware::from_fn_with_state(app.clone(), refusals::note))
-        .layer(middleware::from_fn_with_state(app.clone(), pacing::hold_and_pace))
-        .layer(middleware::from_fn_with_state(app.requests.clone(), metrics::observe));
-    server::accept(listener, tls, router.with_state(app), connections).await;
+    let connections = node.account.budget.connections.min(crate::host::open_files() / 2) as usize;
+    let common = Common::new(node);
+    let observe = middleware::from_fn_with_state(common.requests.clone(), metrics::observe);
+    server::accept(listener, tls, router(common).layer(observe), connections).await;
 }
 
-fn router() -> Router<App> {
+fn router(common: Arc<Common>) -> Router {
+    let ready =
+        OpenApiRouter::new().routes(routes!(ready::ready)).with_state(Readiness::new(common.node.clone()));
     let (router, document) = OpenApiRouter::with_openapi(openapi::outline())
         .routes(routes!(datasets::upload, datasets::list_datasets))
         .routes(routes!(datasets::delete_dataset))
@@ -85,7 +90,6 @@ fn router() -> Router<App> {
         .routes(routes!(tokens::confirm_token))
         .routes(routes!(quotas::list_quotas, quotas::set_quotas))
         .routes(routes!(quotas::reset_quotas))
-        .routes(routes!(cluster::ready))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::leave))
         .routes(routes!(cluster::forget))
@@ -97,6 +101,8 @@ fn router() -> Router<App> {
         .routes(routes!(runs::tiles))
         .routes(routes!(metrics::node_metrics))
         .routes(routes!(metrics::cluster_metrics))
+        .route_layer(middleware::from_fn_with_state(common, gate::admit))
+        .merge(ready)
         .split_for_parts();
     let document = Bytes::from(openapi::complete(document).to_json().expect("the document is plain data"));
     router

@@ -2,17 +2,17 @@
 
 use api::{Account, Amounts, NewQuotas, Quotas, invalid};
 use axum::Json;
-use ledger::{Caller, Resource};
+use ledger::Resource;
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Bearer, Document, Key, Path};
+use super::extract::{Document, Key, Path};
 use super::tokens::{check_name, check_new_name};
 
 /// The default quotas, and what you have used of yours. An operator sees everyone's.
 #[utoipa::path(get, path = "/v1/quotas", tag = "quotas", responses((status = OK, body = Quotas)))]
-pub async fn list_quotas(app: App, Bearer(caller): Bearer) -> Reply<Quotas> {
-    show(&app, &caller).await
+pub async fn list_quotas(app: App) -> Reply<Quotas> {
+    show(&app).await
 }
 
 /// Change the defaults, or the quotas of one name. For operators. Lowering a quota deletes nothing.
@@ -20,7 +20,6 @@ pub async fn list_quotas(app: App, Bearer(caller): Bearer) -> Reply<Quotas> {
     responses((status = OK, body = Quotas)))]
 pub async fn set_quotas(
     app: App,
-    Bearer(caller): Bearer,
     Key(key): Key,
     Document(NewQuotas { name, storage, datasets, fits, optimizers, seconds }): Document<NewQuotas>,
 ) -> Reply<Quotas> {
@@ -39,27 +38,22 @@ pub async fn set_quotas(
             "give at least one of `storage`, `datasets`, `fits`, `optimizers` and `seconds`",
         ));
     }
-    app.ledger.set_quotas(&caller, key, name.clone(), changes.clone()).await?;
-    tracing::info!(name, ?changes, by = caller.owner, "changed quotas");
-    show(&app, &caller).await
+    app.ledger.set_quotas(&app.caller, key, name.clone(), changes.clone()).await?;
+    tracing::info!(name, ?changes, by = app.caller.owner, "changed quotas");
+    show(&app).await
 }
 
 /// Give a name the default quotas again. For operators.
 #[utoipa::path(delete, path = "/v1/quotas/{name}", tag = "quotas", params(("name" = String, Path)),
     responses((status = OK, body = Quotas)))]
-pub async fn reset_quotas(
-    app: App,
-    Bearer(caller): Bearer,
-    Key(key): Key,
-    Path(name): Path<String>,
-) -> Reply<Quotas> {
+pub async fn reset_quotas(app: App, Key(key): Key, Path(name): Path<String>) -> Reply<Quotas> {
     check_name(&name)?;
-    app.ledger.set_quotas(&caller, key, Some(name), ledger::Amounts::new()).await?;
-    show(&app, &caller).await
+    app.ledger.set_quotas(&app.caller, key, Some(name), ledger::Amounts::new()).await?;
+    show(&app).await
 }
 
-async fn show(app: &App, caller: &Caller) -> Reply<Quotas> {
-    let ledger::Quotas { defaults, accounts } = app.ledger.quotas(caller).await?;
+async fn show(app: &App) -> Reply<Quotas> {
+    let ledger::Quotas { defaults, accounts } = app.ledger.quotas(&app.caller).await?;
     let account = |(name, ledger::Account { quotas, used })| {
         let quotas = defaults.clone().into_iter().chain(quotas).collect();
         Account { name, quotas: amounts(&quotas), used: amounts(&used) }

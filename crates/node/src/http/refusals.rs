@@ -5,30 +5,23 @@
 //! Such a refusal is given only once it is recorded. Until then the answer is `unavailable`.
 
 use api::{Code, Error};
-use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use ledger::Refusal;
 
 use super::app::App;
-use super::holding::Holding;
 
-pub async fn note(State(app): State<App>, request: Request, next: Next) -> Result<Response, Error> {
-    let holding = Holding::of(request.extensions());
-    let response = next.run(request).await;
-    let Some(error) = response.extensions().get::<Error>().cloned() else { return Ok(response) };
+pub async fn note(app: &App, response: Response) -> Response {
+    let Some(error) = response.extensions().get::<Error>().cloned() else { return response };
     let refusal = match error.code {
         Code::OverQuota => Refusal::OverQuota,
         Code::TooLarge => Refusal::TooLarge,
         Code::NotFound => Refusal::NotFound,
-        _ => return Ok(response),
+        _ => return response,
     };
-    let key = holding.unused_key.lock().take();
-    let Some(((caller, _), key)) = holding.bearer.get().zip(key) else {
-        return Ok(response);
-    };
-    let (why, is_outage) = match app.node.ledger.note_refusal(caller, key, refusal).await {
-        Ok(()) => return Ok(response),
+    let Some(key) = app.holding.unused_key.lock().take() else { return response };
+    let (why, is_outage) = match app.ledger.note_refusal(&app.caller, key, refusal).await {
+        Ok(()) => return response,
+        Err(revoked @ ledger::Error::Revoked) => return Error::from(revoked).into_response(),
         Err(ledger::Error::KeyReused) => (
             "another try with this idempotency key has just taken effect; send it again for the answer"
                 .into(),
@@ -39,5 +32,5 @@ pub async fn note(State(app): State<App>, request: Request, next: Next) -> Resul
             why.is_outage(),
         ),
     };
-    Err(Error { is_outage, ..Error::new(Code::Unavailable, why) })
+    Error { is_outage, ..Error::new(Code::Unavailable, why) }.into_response()
 }

@@ -1,19 +1,21 @@
 //! Room for connections. When it is full, one makes way: the oldest of an analyst who has more than their share, or else
-//! the oldest that has shown no valid token.
+//! the oldest that has shown no token which is still in force.
 //!
 //! A timeout would not do: a stranger can connect again, or ask for `/v1/ready` now and then.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use ledger::{Caller, Digest, FitId};
+use futures_util::future::OptionFuture;
+use ledger::FitId;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::sessions::Session;
 use crate::shares::{Claim, Shares};
 
 /// A new connection has this long to show its token. Without that, a flood would push it out before it could.
@@ -52,15 +54,19 @@ pub struct Pass {
     displaced: CancellationToken,
     displaceable: Displaceable,
     kept: Shares,
-    claim: Arc<OnceLock<Claim>>,
+    voucher: watch::Sender<Option<Voucher>>,
     pub last_submission: Arc<Mutex<Option<Submitted>>>,
+}
+
+/// The token that a connection has its place by.
+struct Voucher {
+    session: Arc<Session>,
+    /// Unless the connection is beyond its owner's share.
+    claim: Option<Claim>,
 }
 
 /// What a connection remembers of a submission. It only says what to ask the ledger at the next, so it changes no answer.
 pub struct Submitted {
-    pub token: Digest,
-    /// As the request's `Holding` had it.
-    pub bearer: (Caller, Option<Digest>),
     pub fit: FitId,
     /// Its place, if the next one is likely to learn from it.
     pub teacher: Option<u64>,
@@ -90,8 +96,8 @@ impl Room {
         let (arrival, displaced) = (self.arrivals.fetch_add(1, Ordering::Relaxed), CancellationToken::new());
         self.displaceable.lock().insert((Standing::Stranger, arrival), (Instant::now(), displaced.clone()));
         let (displaceable, kept) = (self.displaceable.clone(), self.kept.clone());
-        let (claim, last_submission) = Default::default();
-        Place { pass: Pass { arrival, displaced, displaceable, kept, claim, last_submission }, _permit }
+        let (voucher, last_submission) = Default::default();
+        Place { pass: Pass { arrival, displaced, displaceable, kept, voucher, last_submission }, _permit }
     }
 
     fn displace(&self) -> bool {
@@ -110,13 +116,17 @@ impl Place {
 
     /// Runs the conversation until it ends or is displaced.
     pub async fn keep_for(&self, conversation: impl Future<Output = ()>) {
-        self.pass.displaced.run_until_cancelled(conversation).await;
+        tokio::select! {
+            _ = self.pass.displaced.run_until_cancelled(conversation) => {}
+            never = self.pass.heed_revocations() => never,
+        }
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         self.pass.unlist();
+        self.pass.voucher.send_replace(None);
     }
 }
 
@@ -126,12 +136,30 @@ impl Pass {
         self.displaced.cancel();
     }
 
-    /// The connection has shown a valid token. It keeps its place from now on, if that is within the owner's share.
-    pub fn vouch(&self, owner: &str) {
+    /// The connection has shown a valid token. It keeps its place until that is revoked, if it is within the owner's share.
+    pub fn vouch(&self, session: &Arc<Session>) {
         let Some(listed) = self.unlist() else { return };
-        match self.kept.try_take(owner, 1) {
-            Some(claim) => _ = self.claim.set(claim),
-            None => _ = self.displaceable.lock().insert((Standing::BeyondShare, self.arrival), listed),
+        let claim = self.kept.try_take(&session.caller.owner, 1);
+        if claim.is_none() {
+            self.displaceable.lock().insert((Standing::BeyondShare, self.arrival), listed);
+        }
+        self.voucher.send_replace(Some(Voucher { session: session.clone(), claim }));
+    }
+
+    /// Makes it a stranger's connection again, whenever its token is revoked.
+    async fn heed_revocations(&self) {
+        let mut voucher = self.voucher.subscribe();
+        loop {
+            let revoked = voucher.borrow_and_update().as_ref().map(|it| it.session.revoked.clone());
+            tokio::select! {
+                biased;
+                _ = voucher.changed() => {}
+                Some(()) = OptionFuture::from(revoked.map(CancellationToken::cancelled_owned)) => {
+                    let was_kept = self.voucher.send_replace(None).is_some_and(|it| it.claim.is_some());
+                    let listed = self.unlist().or(was_kept.then(|| (Instant::now(), self.displaced.clone())));
+                    self.displaceable.lock().extend(listed.map(|it| ((Standing::Stranger, self.arrival), it)));
+                }
+            }
         }
     }
 

@@ -9,14 +9,14 @@ use tile::Precision;
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Bearer, Path};
+use super::extract::Path;
 use crate::evaluating::Cell;
 use crate::records;
 
 /// List your evaluations that have a gang, or all of them for an operator.
 #[utoipa::path(get, path = "/v1/runs", tag = "cluster", responses((status = OK, body = Runs)))]
-pub async fn list_runs(app: App, Bearer(caller): Bearer) -> Reply<Runs> {
-    let status = app.ledger.status(&caller).await?;
+pub async fn list_runs(app: App) -> Reply<Runs> {
+    let status = app.ledger.status(&app.caller).await?;
     let runs = status.runs.iter().map(|run| Run {
         fit: run.fit.to_string(),
         seq: run.seq,
@@ -36,8 +36,8 @@ pub async fn list_runs(app: App, Bearer(caller): Bearer) -> Reply<Runs> {
 /// The precision of each tile that a running evaluation has finished.
 #[utoipa::path(get, path = "/v1/fits/{id}/evaluations/{seq}/tiles", tag = "evaluations",
     params(("id" = String, Path), ("seq" = u64, Path)), responses((status = OK, body = TileMap)))]
-pub async fn tiles(app: App, Bearer(caller): Bearer, Path((id, seq)): Path<(FitId, u64)>) -> Reply<TileMap> {
-    let evaluation = app.ledger.evaluation(&caller, id, seq, Duration::ZERO).await?;
+pub async fn tiles(app: App, Path((id, seq)): Path<(FitId, u64)>) -> Reply<TileMap> {
+    let evaluation = app.ledger.evaluation(&app.caller, id, seq, Duration::ZERO).await?;
     let known = match evaluation.run {
         Some(run) => app.node.tile_map(run, &evaluation.gang).await,
         None => None,

@@ -2,19 +2,15 @@
 
 use api::{Error, Scored, Transform, invalid};
 use axum::Json;
-use axum::body::Body;
 use covariance::Marginal;
 use optimizer::coverage::Coverage;
 use optimizer::scores::{Held, Tally};
 use serde::Deserialize;
 
 use super::app::App;
-use super::body::Arriving;
-use super::datasets::UPLOAD_BYTES;
+use super::body::{Streamed, UPLOAD_BYTES};
 use super::errors::Reply;
-use super::extract::{Bearer, Query};
-use crate::blocking;
-use crate::datasets::LARGEST_FILE;
+use super::extract::Query;
 
 /// Holds the counts of coverage by place, and the sums of the most groups.
 const COUNTS_BYTES: u64 = 16 << 20;
@@ -77,26 +73,27 @@ impl Asked {
 #[utoipa::path(post, path = "/v1/scores", tag = "fits", params(Asked),
     request_body(content = String, content_type = "application/octet-stream"),
     responses((status = OK, body = Scored)))]
-pub async fn score(app: App, _: Bearer, Query(asked): Query<Asked>, body: Body) -> Reply<Scored> {
+pub async fn score(app: App, Query(asked): Query<Asked>, mut body: Streamed) -> Reply<Scored> {
     let level = asked.level.unwrap_or(optimizer::DEFAULT_LEVEL);
     if !(0.0 < level && level < 1.0) {
         return Err(invalid("`level` must lie between 0 and 1"));
     }
-    let mut body = Arriving::new(body, LARGEST_FILE)?;
     app.holding.reserve(UPLOAD_BYTES + if asked.by || asked.sites { COUNTS_BYTES } else { 0 }).await?;
     let (mut sums, mut bytes) = ((Tally::new(level), Coverage::default()), Vec::new());
-    while let Some(part) = body.next_part(&app.holding).await? {
+    while let Some(part) = body.next_part().await? {
         bytes.extend(part);
-        (sums, bytes) = blocking(move || {
-            let mut rows = bytes.chunks_exact(asked.width() * size_of::<f64>());
-            rows.try_for_each(|row| asked.add(row, &mut sums)).map(|()| (sums, rows.remainder().to_vec()))
-        })
-        .await?;
+        (sums, bytes) = app
+            .aside(move || {
+                let mut rows = bytes.chunks_exact(asked.width() * size_of::<f64>());
+                rows.try_for_each(|row| asked.add(row, &mut sums)).map(|()| (sums, rows.remainder().to_vec()))
+            })
+            .await?;
     }
     if !bytes.is_empty() {
         return Err(invalid(format!("the body must end with a whole row of {} doubles", asked.width())));
     }
     let (tally, coverage) = sums;
-    let scored = move || Scored { scores: tally.scores(), warnings: Vec::from_iter(coverage.warning(level)) };
-    Ok(Json(blocking(scored).await))
+    let scored =
+        move || Ok(Scored { scores: tally.scores(), warnings: Vec::from_iter(coverage.warning(level)) });
+    app.aside(scored).await.map(Json)
 }

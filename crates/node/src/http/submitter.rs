@@ -1,4 +1,4 @@
-//! What a submission must read from the ledger before it can be priced: its token, its key, its fit, and the fit's latest answer.
+//! What a submission must read from the ledger before it can be priced: its key, its fit, and the fit's latest answer.
 //!
 //! Each read is a round trip to the leader and another to the voters, while the fit's gang waits. An optimizer sends its points
 //! over one connection. So the connection remembers enough of its last submission to ask for all of them at once.
@@ -9,12 +9,12 @@ use api::Error;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures_util::future::OptionFuture;
-use ledger::{Caller, Evaluation, Fit};
+use ledger::{Evaluation, Fit};
 use likelihood::Experience;
 use serde::Deserialize;
 
 use super::app::App;
-use super::extract::{Bearer, Key, Path, Query};
+use super::extract::{Key, Path, Query};
 use super::room::{Pass, Submitted};
 
 /// Where a submission stands among the points of a batch.
@@ -25,9 +25,8 @@ pub struct Place {
     ended: Option<u64>,
 }
 
-/// Who submits, and to what.
+/// What is submitted to.
 pub struct Submitter {
-    pub caller: Caller,
     pub key: Option<String>,
     /// Its absence is reported after any fault of the body. It has no more settled evaluations than the [`Place`] allows.
     pub fit: Result<Fit, ledger::Error>,
@@ -35,32 +34,22 @@ pub struct Submitter {
     pub latest: Option<Evaluation>,
 }
 
-impl FromRequestParts<App> for Submitter {
+impl FromRequestParts<()> for Submitter {
     type Rejection = Error;
 
-    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Error> {
-        let Ok(app) = App::from_request_parts(parts, app).await;
+    async fn from_request_parts(parts: &mut Parts, (): &()) -> Result<Self, Error> {
+        let app = App::of(&parts.extensions);
         let memory =
             parts.extensions.get().map(|pass: &Pass| pass.last_submission.clone()).unwrap_or_default();
-        let (token, path, key) =
-            (Bearer::hash(parts)?, Path::from_request_parts(parts, &app).await, Key::of(parts));
-        let is_alike = |it: &Submitted| {
-            it.token == token && key.is_ok() && path.as_ref().is_ok_and(|Path(id)| *id == it.fit)
-        };
-        let last = memory.lock().take().filter(is_alike);
-        let caller = match &last {
-            // A token always stands for the same caller. If it is no longer in force, reading the fit fails.
-            Some(last) => app.holding.bearer.get_or_init(|| last.bearer.clone()).0.clone(),
-            None => Bearer::from_request_parts(parts, &app).await?.0,
-        };
-        let (Path(id), key) = (path?, key?);
-        let read = |seq| app.ledger.evaluation(&caller, id, seq, Duration::ZERO);
+        let (Path(id), key) = (Path::from_request_parts(parts, &()).await?, Key::of(parts)?);
+        let last = memory.lock().take().filter(|it| it.fit == id);
+        let read = |seq| app.ledger.evaluation(&app.caller, id, seq, Duration::ZERO);
         let (looked_up, fit, guessed) = tokio::join!(
-            key.look_up(&app.node.ledger, &app.holding),
-            app.ledger.fit(&caller, id, Duration::ZERO),
+            key.look_up(&app),
+            app.ledger.fit(&app.caller, id, Duration::ZERO),
             OptionFuture::from(last.and_then(|it| it.teacher).map(read)),
         );
-        let Query(Place { ended }) = Query::from_request_parts(parts, &app).await?;
+        let Query(Place { ended }) = Query::from_request_parts(parts, &()).await?;
         let fit = fit.map(|fit| Fit { settled: ended.unwrap_or(u64::MAX).min(fit.settled), ..fit });
         let fit = match fit {
             Ok(_) | Err(ledger::Error::NotFound(_)) => looked_up.map(|()| fit)?,
@@ -76,9 +65,8 @@ impl FromRequestParts<App> for Submitter {
                 });
             }
             let teacher = (learns && fit.settled == fit.submitted).then_some(fit.submitted);
-            let bearer = app.holding.bearer.get().cloned();
-            *memory.lock() = bearer.map(|bearer| Submitted { token, bearer, fit: id, teacher });
+            *memory.lock() = Some(Submitted { fit: id, teacher });
         }
-        Ok(Self { caller, key: key.0, fit, latest })
+        Ok(Self { key: key.0, fit, latest })
     }
 }

@@ -10,14 +10,12 @@ use axum::response::{IntoResponse, Response};
 use futures_util::stream;
 use ledger::{Arrival, Caller, Ledger};
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::app::App;
-use super::body::{Arriving, PART};
-use super::datasets::{DOWNLOAD_BYTES, UPLOAD_BYTES};
-use super::extract::Bearer;
-use crate::blocking;
-use crate::datasets::{Draft, LARGEST_FILE, OVERRUN, Verified, overrun};
+use super::body::{PART, Streamed};
+use super::datasets::DOWNLOAD_BYTES;
+use crate::datasets::{Draft, OVERRUN, Verified, overrun};
 use crate::memory::{Grace, Reservation};
 use crate::reader::{self, Ending, Limits};
 
@@ -30,42 +28,35 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The processor time that any table may take, and what each MiB of it adds.
 const SECONDS: u64 = 600;
 const SECONDS_A_MIB: u64 = 3;
-/// How often the token of a request is checked again while its table is read.
-const TOKEN_GLANCE: Duration = Duration::from_secs(1);
 const WHAT: &str = "reading this table";
 
 /// Find what the columns of a file or of a data frame mean. Both bodies are a line of JSON, and then bytes.
 #[utoipa::path(post, path = "/v1/tables", tag = "datasets",
     request_body(content = String, content_type = "application/octet-stream"),
     responses((status = OK, content_type = "application/octet-stream")))]
-pub async fn read_table(app: App, Bearer(caller): Bearer, body: Body) -> Result<Response, Error> {
-    let mut body = Arriving::new(body, LARGEST_FILE)?;
-    app.holding.reserve(UPLOAD_BYTES).await?;
-    let mut question = Spool::new(&app, &caller);
-    question.charge(body.declared().unwrap_or(0), 0).await?;
-    while let Some(part) = body.next_part(&app.holding).await? {
-        question = blocking(move || question.append(&part).map(|()| question)).await?;
+pub async fn read_table(app: App, mut body: Streamed) -> Result<Response, Error> {
+    let (declared, mut question) = (body.begin().await?, Spool::new(&app));
+    question.charge(declared.unwrap_or(0), 0).await?;
+    while let Some(part) = body.next_part().await? {
+        question = app.on_disk(move || question.append(&part).map(|()| question)).await?;
     }
     let file = question.draft.finish();
-    let Spool { draft, arrival, .. } = tokio::select! {
-        answer = answer(&app, &caller, &file) => answer?,
-        revoked = revocation(&app) => return Err(revoked),
-    };
+    let Spool { draft, arrival, .. } = answer(&app, &file).await?;
     app.holding.reserve(DOWNLOAD_BYTES).await?;
     app.holding.keep(DOWNLOAD_BYTES);
-    app.ledger.confirm_token().await?;
     let answer = draft.finish();
     let length = answer.content.size();
     // Reading one byte too many reaches the end, where the hash is compared, before the last part has been sent.
-    let parts =
-        stream::try_unfold((answer.reader(), length, arrival), async |(mut reader, left, arrival)| {
-            blocking(move || {
-                let (mut part, most) = (Vec::new(), if left > PART as u64 { PART as u64 } else { left + 1 });
-                let count = reader.by_ref().take(most).read_to_end(&mut part)? as u64;
-                io::Result::Ok((count > 0).then_some((part, (reader, left - count, arrival))))
-            })
-            .await
-        });
+    let parts = stream::try_unfold((answer.reader(), length, arrival), move |(mut reader, left, arrival)| {
+        let read = move || {
+            let (mut part, most) = (Vec::new(), if left > PART as u64 { PART as u64 } else { left + 1 });
+            let count = reader.by_ref().take(most).read_to_end(&mut part);
+            let count = count.map_err(|error| Error::new(Code::Unavailable, error))? as u64;
+            Ok((count > 0).then_some((part, (reader, left - count, arrival))))
+        };
+        let app = app.clone();
+        async move { app.on_disk(read).await.map_err(io::Error::other) }
+    });
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".into()),
         (header::CONTENT_LENGTH, length.to_string()),
@@ -73,23 +64,12 @@ pub async fn read_table(app: App, Bearer(caller): Bearer, body: Body) -> Result<
     Ok((headers, Body::from_stream(parts)).into_response())
 }
 
-/// Returns once the request's token has been revoked.
-async fn revocation(app: &App) -> Error {
-    loop {
-        sleep(TOKEN_GLANCE).await;
-        match app.ledger.confirm_token().await.map_err(Error::from) {
-            Err(error) if error.code == Code::Unauthorized => return error,
-            _ => {}
-        }
-    }
-}
-
 /// Tries in little memory first, and in more each time that the reader runs out.
-async fn answer(app: &App, caller: &Caller, question: &Verified) -> Result<Spool, Error> {
+async fn answer(app: &App, question: &Verified) -> Result<Spool, Error> {
     let (size, account) = (question.content.size(), &app.node.account);
     let most_seconds = SECONDS + SECONDS_A_MIB * (size >> 20);
     let quota =
-        app.ledger.most_seconds(caller).await?.filter(|&it| OVERRUN * (it as f64) < most_seconds as f64);
+        app.ledger.most_seconds(&app.caller).await?.filter(|&it| OVERRUN * (it as f64) < most_seconds as f64);
     let seconds = quota.map_or(most_seconds, |quota| (OVERRUN * quota as f64) as u64);
     let mut bytes = (size / 4).min(AMPLE).min(app.holding.largest / 4).max(reader::LEAST_BYTES);
     let mut grace = Grace::default();
@@ -100,10 +80,10 @@ async fn answer(app: &App, caller: &Caller, question: &Verified) -> Result<Spool
         // Requests that held some memory while they waited for more would wait for each other.
         app.holding.keep(0);
         let attempt = || async {
-            let chore = if is_chore { Some(reserve(app, caller, bytes).await?) } else { None };
+            let chore = if is_chore { Some(reserve(app, bytes).await?) } else { None };
             tokio::select! {
-                ended = read(app, caller, question.clone(), Limits { bytes, seconds }, chore) => ended.map(Some),
-                () = grace.ends(account, &caller.owner), if is_chore => Ok(None),
+                ended = read(app, question.clone(), Limits { bytes, seconds }, chore) => ended.map(Some),
+                () = grace.ends(account, &app.caller.owner), if is_chore => Ok(None),
             }
         };
         match app.holding.giving_way(if is_chore { 0 } else { bytes }, attempt).await? {
@@ -131,10 +111,10 @@ fn too_large(limit: &str) -> Error {
     Error::new(Code::TooLarge, message)
 }
 
-async fn reserve(app: &App, caller: &Caller, bytes: u64) -> Result<Reservation, Error> {
+async fn reserve(app: &App, bytes: u64) -> Result<Reservation, Error> {
     let busy =
         |_| Error::new(Code::Unavailable, format!("other work has the memory that {WHAT} takes; try again"));
-    let reserved = timeout(PATIENCE, app.node.account.reserve(&caller.owner, bytes, WHAT));
+    let reserved = timeout(PATIENCE, app.node.account.reserve(&app.caller.owner, bytes, WHAT));
     let reservation = reserved.await.map_err(busy)??;
     reservation.make_room().await;
     Ok(reservation)
@@ -143,12 +123,11 @@ async fn reserve(app: &App, caller: &Caller, bytes: u64) -> Result<Reservation, 
 /// One try, in the caller's turn. The memory of a `chore` is held until the reader has ended.
 async fn read(
     app: &App,
-    caller: &Caller,
     question: Verified,
     limits: Limits,
     chore: Option<Reservation>,
 ) -> Result<(Ending, Spool), Error> {
-    let mut answer = Spool::new(app, caller);
+    let mut answer = Spool::new(app);
     let work = move || {
         let ending = reader::read(&question.content, limits, |piece| answer.append(piece));
         drop(chore);
@@ -157,7 +136,7 @@ async fn read(
         })?;
         Ok((ending?, answer))
     };
-    app.node.datasets.in_turn(&caller.owner, work).await
+    app.node.datasets.in_turn(&app.caller.owner, work).await
 }
 
 /// A nameless file on this node's disk, which counts towards its owner's quota while it lasts.
@@ -171,9 +150,9 @@ struct Spool {
 }
 
 impl Spool {
-    fn new(app: &App, caller: &Caller) -> Self {
+    fn new(app: &App) -> Self {
         let (draft, ledger) = (app.node.datasets.draft(), app.node.ledger.clone());
-        Self { draft, ledger, caller: caller.clone(), arrival: None, runtime: Handle::current() }
+        Self { draft, ledger, caller: app.caller.clone(), arrival: None, runtime: Handle::current() }
     }
 
     async fn charge(&mut self, size: u64, ahead: u64) -> Result<(), Error> {

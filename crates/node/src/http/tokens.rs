@@ -6,7 +6,7 @@ use ledger::{Caller, Role};
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Bearer, Document, Key, OPERATOR, Path, require_operator};
+use super::extract::{Document, Key, OPERATOR, Path, require_operator};
 use crate::secrets::Secrets;
 
 const LONGEST_NAME: usize = 64;
@@ -15,12 +15,11 @@ const LONGEST_NAME: usize = 64;
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = NewToken, responses((status = OK, body = Token)))]
 pub async fn issue_token(
     app: App,
-    Bearer(caller): Bearer,
     Key(key): Key,
     Document(NewToken { name, operator, inherit }): Document<NewToken>,
 ) -> Reply<Token> {
     // The ledger answers a repeat by its owner and key alone, and an analyst may have the same name.
-    require_operator(&caller)?;
+    require_operator(&app.caller)?;
     check_new_name(&name)?;
     if name == OPERATOR && !operator {
         return Err(invalid(format!(
@@ -31,9 +30,9 @@ pub async fn issue_token(
     // The token that the nodes were started with keeps its name in force.
     let inherit = inherit || name == OPERATOR;
     let grantee = Caller { owner: name, role: if operator { Role::Operator } else { Role::Analyst } };
-    let secret = app.node.secrets.mint(&caller.owner, &key);
+    let secret = app.node.secrets.mint(&app.caller.owner, &key);
     let hash = Secrets::hash(&secret);
-    let issued = app.ledger.issue_token(&caller, Some(key), hash, grantee.clone(), inherit).await?;
+    let issued = app.ledger.issue_token(&app.caller, Some(key), hash, grantee.clone(), inherit).await?;
     // A key gives the same secret for ever, and so the same token, even after the ledger has forgotten the key.
     // But not once the cluster has another secret, as after a restore.
     if issued.caller != grantee || issued.hash != hash {
@@ -60,8 +59,8 @@ pub fn check_name(name: &str) -> Result<(), Error> {
 
 /// List the tokens in force, and those that are suspended.
 #[utoipa::path(get, path = "/v1/tokens", tag = "tokens", responses((status = OK, body = Tokens)))]
-pub async fn list_tokens(app: App, Bearer(caller): Bearer) -> Reply<Tokens> {
-    let listed = app.ledger.tokens(&caller).await?.into_iter().filter(|it| !it.revoked || it.suspended);
+pub async fn list_tokens(app: App) -> Reply<Tokens> {
+    let listed = app.ledger.tokens(&app.caller).await?.into_iter().filter(|it| !it.revoked || it.suspended);
     let (suspended, tokens): (Vec<_>, Vec<_>) = listed.partition(|token| token.suspended);
     let [tokens, suspended] = [tokens, suspended].map(|some| some.into_iter().map(show).collect());
     Ok(Json(Tokens { tokens, suspended }))
@@ -70,14 +69,9 @@ pub async fn list_tokens(app: App, Bearer(caller): Bearer) -> Reply<Tokens> {
 /// Put a token back in force that a recovery or a restore has suspended.
 #[utoipa::path(post, path = "/v1/tokens/{id}/confirm", tag = "tokens", params(("id" = String, Path)),
     responses((status = OK, body = Token)))]
-pub async fn confirm_token(
-    app: App,
-    Bearer(caller): Bearer,
-    Key(key): Key,
-    Path(id): Path<u64>,
-) -> Reply<Token> {
-    require_operator(&caller)?;
-    let token = app.ledger.confirm_suspended(&caller, key, id).await?;
+pub async fn confirm_token(app: App, Key(key): Key, Path(id): Path<u64>) -> Reply<Token> {
+    require_operator(&app.caller)?;
+    let token = app.ledger.confirm_suspended(&app.caller, key, id).await?;
     if token.revoked {
         return Err(Error::new(Code::Conflict, format!("token {id} was revoked; issue a new one")));
     }
@@ -87,8 +81,8 @@ pub async fn confirm_token(
 /// Revoke a token, on every node at once. Its work goes on.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
     responses((status = OK, body = Token)))]
-pub async fn revoke_token(app: App, Bearer(caller): Bearer, Path(id): Path<u64>) -> Reply<Token> {
-    Ok(Json(show(app.ledger.revoke_token(&caller, id).await?)))
+pub async fn revoke_token(app: App, Path(id): Path<u64>) -> Reply<Token> {
+    Ok(Json(show(app.ledger.revoke_token(&app.caller, id).await?)))
 }
 
 fn show(token: ledger::Token) -> Token {

@@ -5,12 +5,12 @@ use axum::Json;
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Bearer, Document};
+use super::extract::Document;
 
 /// Check that some of a fit's parameters mean the same in another model. A refusal names the mismatch.
 #[utoipa::path(post, path = "/v1/transfers", tag = "fits", request_body = Transfer,
     responses((status = OK, body = Transferred)))]
-pub async fn check_transfer(app: App, _: Bearer, Document(asked): Document<Transfer>) -> Reply<Transferred> {
+pub async fn check_transfer(app: App, Document(asked): Document<Transfer>) -> Reply<Transferred> {
     // Long expressions can take a tenth of a second.
     app.aside(move || asked.from.transfer(asked.parameters.iter().map(String::as_str), &asked.to))
         .await

@@ -4,8 +4,6 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 
-use super::app::App;
-
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
@@ -24,7 +22,7 @@ const FILES: [(&str, &str, &str); 11] = [
 /// The browser holds a token, so it may load from and send to this node only.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-pub fn routes() -> Router<App> {
+pub fn routes() -> Router {
     FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         let headers = [
             (header::CONTENT_TYPE, kind),
