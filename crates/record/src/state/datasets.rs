@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
@@ -157,7 +158,7 @@ impl State {
     pub fn move_onto(&mut self, disk: DiskId) {
         // A backup has no parts of unfinished uploads.
         self.unfinished_uploads().into_iter().for_each(|(id, _)| self.end_upload(id));
-        for file in self.files.values_mut().filter(|file| file.needs_copies()) {
+        for file in self.files.values_mut().filter(|file| file.needs_copies()).map(Arc::make_mut) {
             file.holders = BTreeSet::from([disk]);
             file.unsound.clear();
         }
@@ -191,10 +192,14 @@ impl State {
         let is_needless = |file: &File| {
             !file.fetching.contains(&id) && self.sure_holders(file).filter(|it| !it.leaving).count() >= COPIES
         };
-        if self.keeps_every_file && self.files.get(&hash).is_some_and(is_needless) {
+        if self.keeps_every_file && self.files.get(&hash).is_some_and(|file| is_needless(file)) {
             return;
         }
-        let wanted = self.files.get_mut(&hash).filter(|file| file.era == era && file.needs_copies());
+        let wanted = self
+            .files
+            .get_mut(&hash)
+            .filter(|file| file.era == era && file.needs_copies())
+            .map(Arc::make_mut);
         let (Some(file), Some(enrolled)) = (wanted, self.members.get_mut(&id)) else {
             return;
         };
@@ -211,7 +216,9 @@ impl State {
     /// error may pass and its copy may be the last.
     pub(super) fn order_repair(&mut self, id: MemberId, hash: Digest) {
         let Some(disk) = self.member(id).map(|member| member.disk) else { return };
-        if let Some(file) = self.files.get_mut(&hash).filter(|file| file.holders.contains(&disk)) {
+        if let Some(file) =
+            self.files.get_mut(&hash).filter(|file| file.holders.contains(&disk)).map(Arc::make_mut)
+        {
             file.unsound.insert(disk);
             self.order_fetch(id, hash);
             self.announce_sources(hash);
@@ -254,7 +261,7 @@ impl State {
 
     pub(super) fn forget_source(&mut self, gone: &Enrolled) {
         for hash in &gone.fetches {
-            if let Some(file) = self.files.get_mut(hash) {
+            if let Some(file) = self.files.get_mut(hash).map(Arc::make_mut) {
                 file.fetching.remove(&gone.member.peer.id);
                 file.stalled.remove(&gone.member.peer.id);
             }
@@ -282,7 +289,7 @@ impl State {
     pub(super) fn order_copies(&mut self, copies: &[(Digest, MemberId)]) {
         self.copies_disturbed.get_or_insert(self.index);
         for &(hash, member) in copies {
-            if self.files.get(&hash).is_some_and(File::needs_copies) {
+            if self.files.get(&hash).is_some_and(|file| file.needs_copies()) {
                 self.order_fetch(member, hash);
             }
         }
@@ -316,7 +323,7 @@ impl State {
     fn order_fetch(&mut self, id: MemberId, hash: Digest) {
         if let Some(enrolled) = self.touch(id) {
             enrolled.fetches.insert(hash);
-            self.files.entry(hash).or_default().fetching.insert(id);
+            Arc::make_mut(self.files.entry(hash).or_default()).fetching.insert(id);
         }
     }
 

@@ -7,6 +7,7 @@
 //! and are not recorded. So it is always safe to condemn the file of an upload that seems to have failed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::State;
 use super::accounts::dataset_cost;
@@ -38,7 +39,7 @@ impl State {
         let dataset = self.dataset_mut(id);
         (dataset.deleted, dataset.doubts) = (true, Vec::new());
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
-        let file = self.files.entry(hash).or_default();
+        let file = Arc::make_mut(self.files.entry(hash).or_default());
         file.datasets.remove(&owner);
         let charge = file.charge();
         if file.is_wanted() {
@@ -66,7 +67,7 @@ impl State {
     }
 
     fn condemn_with(&mut self, hash: Digest, dataset: Option<DatasetId>) {
-        let file = self.files.entry(hash).or_default();
+        let file = Arc::make_mut(self.files.entry(hash).or_default());
         // An emptied tree keeps its last node, unless it is cleared.
         file.datasets.clear();
         file.holders.clear();

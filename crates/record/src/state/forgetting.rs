@@ -4,6 +4,7 @@
 //! away meanwhile sets its copy aside, and erases it when that time is up.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +63,8 @@ impl State {
 
     /// A file's entry, which is made if it has none.
     pub(super) fn file_entry(&mut self, hash: Digest) -> &mut File {
-        self.files.entry(hash).or_insert_with(|| File { era: self.history.first_era, ..File::default() })
+        let new = || Arc::new(File { era: self.history.first_era, ..File::default() });
+        Arc::make_mut(self.files.entry(hash).or_insert_with(new))
     }
 
     /// The files that some remembered `datasets` need, and those that backups do.

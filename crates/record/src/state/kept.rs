@@ -11,7 +11,7 @@ use crate::record::*;
 impl State {
     /// In the order of their hashes.
     pub(super) fn kept_files(&self) -> impl Iterator<Item = (&Digest, &File)> {
-        self.files.iter().filter(|(_, file)| file.needs_copies())
+        self.files.iter().map(|(hash, file)| (hash, &**file)).filter(|(_, file)| file.needs_copies())
     }
 
     pub(super) fn keep_every_file(&mut self) {

@@ -100,7 +100,8 @@ pub struct State {
     /// Those after the [`Self::history`]'s. Read them through [`Self::recorded`].
     #[serde(rename = "datasets")]
     newer_datasets: Vec<datasets::Recorded>,
-    files: BTreeMap<Digest, datasets::File>,
+    /// Shared with a snapshot that is being built, and with the copy that is being measured.
+    files: BTreeMap<Digest, Arc<datasets::File>>,
     condemnations: u64,
     /// Files of no dataset whose copies are being made, and the index at which that was last announced.
     expected_uploads: BTreeMap<Digest, u64>,
@@ -188,6 +189,9 @@ pub struct State {
     #[serde(default, skip_serializing_if = "is_default")]
     latest_condemned: Vec<Condemned>,
 
+    /// While one command deletes many datasets, the owners whose uploads are to be charged again at its end.
+    #[serde(skip)]
+    recharges: Option<BTreeSet<String>>,
     #[serde(skip)]
     changed: Vec<Topic>,
     #[serde(skip)]
@@ -339,7 +343,7 @@ impl State {
                 self.create_search(caller, dataset, spec, (bytes, most_bytes), operators_optimizers)
             }
             Order::LendFit { dataset, loan } => self.lend_fit(caller, dataset, loan),
-            Order::EndLoan(loan) => self.end_loan(caller, loan),
+            Order::EndLoan(loan) => self.recharging_once(|state| state.end_loan(caller, loan)),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
             Order::DeleteFit(fit) => self.delete_fit(caller, fit),
             Order::Submit { fit, submission, queue_limit, queue_bytes } => {

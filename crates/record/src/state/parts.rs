@@ -4,7 +4,7 @@
 //! unfinished upload, and then a file that has no bytes of its own, and whose hash is that of the list. A part stays
 //! for as long as some whole has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -208,8 +208,20 @@ impl State {
 
     /// For an owner who has gained or lost a dataset.
     pub(super) fn recharge_all(&mut self, owner: &str) {
+        if let Some(later) = &mut self.recharges {
+            later.insert(owner.into());
+            return;
+        }
         let own = self.unfinished.iter().filter(|(_, upload)| upload.owner == owner);
         Vec::from_iter(own.map(|(&id, _)| id)).into_iter().for_each(|id| self.recharge(id));
+    }
+
+    /// Makes a `change` that may delete many datasets, and goes through their owners' unfinished uploads only once.
+    pub(super) fn recharging_once<T>(&mut self, change: impl FnOnce(&mut Self) -> T) -> T {
+        self.recharges = Some(BTreeSet::new());
+        let made = change(self);
+        self.recharges.take().into_iter().flatten().for_each(|owner| self.recharge_all(&owner));
+        made
     }
 
     /// A part that its owner has in a dataset is free for now, so that a dataset can be sent again under a full quota.
@@ -249,7 +261,7 @@ impl State {
     /// The owners and the ids of the datasets that are this file, or have it as a part.
     pub(super) fn datasets_with<'a>(&'a self, file: &'a File) -> impl Iterator<Item = (&'a str, DatasetId)> {
         let wholes = file.within.iter().filter_map(|whole| match whole {
-            Whole::File(hash) => Some(&self.files[hash]),
+            Whole::File(hash) => Some(&*self.files[hash]),
             Whole::Upload(_) => None,
         });
         wholes.chain([file]).flat_map(|file| &file.datasets).map(|(owner, &id)| (owner.as_str(), id))

@@ -133,7 +133,7 @@ impl State {
 
     /// The file's team first, then its other holders, then substitutes. Members that are leaving come last.
     pub(super) fn upload_targets(&self, hash: Digest) -> Vec<Member> {
-        self.targets_beside(self.files.get(&hash), hash, COPIES)
+        self.targets_beside(self.files.get(&hash).map(|file| &**file), hash, COPIES)
     }
 
     /// The same for one of an upload's `parts`, which goes where its stripe is. Nothing if there is no such part.
@@ -145,7 +145,7 @@ impl State {
     ) -> Option<Vec<Member>> {
         parts.get(nth)?;
         let mut of_stripe = parts.iter().enumerate().filter(|(other, _)| stripe(*other) == stripe(nth));
-        let first = of_stripe.find_map(|(_, hash)| Some(&self.files[&(*hash)?]));
+        let first = of_stripe.find_map(|(_, hash)| Some(&*self.files[&(*hash)?]));
         // Parts that arrive side by side must agree on a team before any of them is recorded.
         let seed = blake3::hash(&crate::compact::encode(&(id, stripe(nth)))).into();
         Some(self.targets_beside(first, seed, team_size(parts.len())))
@@ -169,7 +169,7 @@ impl State {
     fn team_for(&self, hash: Digest, ring: &Ring, most_files: usize) -> Vec<SocketAddr> {
         let Some(first) = self.ranked_for(hash).next() else { return Vec::new() };
         // Going on from the hash shares the files out between the member's teams.
-        let files = self.files.range(hash..).chain(self.files.range(..hash)).map(|(_, file)| file);
+        let files = self.files.range(hash..).chain(self.files.range(..hash)).map(|(_, file)| &**file);
         let sound_team = |file| {
             let present = [vec![first.peer.address], self.incumbents(file)].concat();
             Some(ring.place(None, &present))

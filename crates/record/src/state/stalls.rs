@@ -4,6 +4,7 @@
 //! file is passed over for the others. That member goes on trying, so it counts again as soon as it has room.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::State;
 use super::datasets::File;
@@ -18,7 +19,7 @@ pub(super) struct Suspects(BTreeMap<MemberId, u64>);
 impl State {
     pub(super) fn discount_copy(&mut self, id: MemberId, hash: Digest) {
         let is_news = |file: &File| file.fetching.contains(&id) && !self.ignores_stalls_of(file);
-        if self.files.get(&hash).is_some_and(is_news) {
+        if self.files.get(&hash).is_some_and(|file| is_news(file)) {
             self.file_entry(hash).stalled.insert(id);
             self.touch(id);
             self.replenish(Some(hash));
@@ -32,7 +33,7 @@ impl State {
 
     /// A member tells of a stall only once, so any that may have been ignored must be taken as told.
     pub(super) fn presume_ignored_stalls(&mut self) {
-        for file in self.files.values_mut().filter(|file| !file.stalled.is_empty()) {
+        for file in self.files.values_mut().filter(|file| !file.stalled.is_empty()).map(Arc::make_mut) {
             file.stalled.clone_from(&file.fetching);
         }
     }
@@ -72,6 +73,6 @@ impl State {
     }
 
     fn stalled_files(&self) -> impl Iterator<Item = &File> {
-        self.files.values().filter(|file| !file.stalled.is_empty())
+        self.files.values().map(Arc::as_ref).filter(|file| !file.stalled.is_empty())
     }
 }
