@@ -337,7 +337,7 @@ The 111 cases that were found at 04f2766 were first run on 1285c34, the commit t
 - [A pause was charged to the quota of seconds](../bugs/pause-charged.md)
 - [A map counts twice against the quota while it is stored](../bugs/map-counts-twice.md)
 - [Draws within the quota of seconds are stopped on a wide gang](../bugs/draws-and-the-seconds-quota.md)
-- [Draws are charged only part of their time (open)](../bugs/draws-are-undercharged.md)
+- [Draws are charged only part of their time](../bugs/draws-are-undercharged.md)
 
 ### Later bugs, of any subject
 

@@ -239,6 +239,7 @@ impl Checked {
 
 /// `a' M b`, with the symmetric part of a matrix that is given row by row.
 pub fn form(matrix: &[f64], a: &[f64], b: &[f64]) -> f64 {
+    geometry::checkpoint();
     let one_way =
         |a: &[f64], b| matrix.chunks(a.len()).zip(a).map(|(row, a)| a * tile::dot(b, row)).sum::<f64>();
     one_way(a, b) / 2.0 + one_way(b, a) / 2.0

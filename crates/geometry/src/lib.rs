@@ -2,6 +2,7 @@
 //!
 //! Every result has the same bits on every CPU, because nodes that never compare notes must agree on the order.
 
+mod cores;
 mod dataset;
 mod hashing;
 mod input;
@@ -16,6 +17,7 @@ mod sites;
 pub mod stored;
 mod threads;
 
+pub use cores::{Bill, as_a_task, limit_cores, on_idle_cores};
 pub use dataset::{Census, Checked, Dataset};
 pub use input::{CellProblem, Columns, DataError, MAX_ROWS, Source, Table, Typing, header, is_sampled};
 pub use interrupt::{checkpoint, interruptible};

@@ -277,6 +277,7 @@ pub struct Kernels {
     graph: Arc<LikelihoodGraph>,
     node: Node,
     stop: Arc<AtomicBool>,
+    bill: Option<geometry::Bill>,
 }
 
 impl Kernels {
@@ -288,13 +289,24 @@ impl Kernels {
         take_tally: impl Fn() -> Tally + Send + Sync + 'static,
     ) -> Self {
         graph.cache.iter().for_each(|cache| memory.set_cache(Arc::downgrade(cache)));
-        Self { graph, node: Node::new(memory, Box::new(take_tally)), stop: Arc::default() }
+        Self { graph, node: Node::new(memory, Box::new(take_tally)), stop: Arc::default(), bill: None }
     }
 
     /// Once `stop` is set, a long task unwinds at its next [checkpoint](geometry::checkpoint), as a panic would.
     /// Set it only for an attempt that has been withdrawn.
     pub fn stopped_by(self, stop: Arc<AtomicBool>) -> Self {
         Self { stop, ..self }
+    }
+
+    /// Tells the `bill` what its tasks spend on [other threads](geometry::on_idle_cores).
+    pub fn billed_to(self, bill: geometry::Bill) -> Self {
+        Self { bill: Some(bill), ..self }
+    }
+
+    /// Does `work` for this attempt on one of the node's workers. It unwinds once the attempt is [stopped](Self::stopped_by).
+    pub fn as_a_task<T>(&self, work: impl FnOnce() -> T) -> T {
+        geometry::as_a_task(self.bill.clone(), || geometry::interruptible(self.stop.clone(), work))
+            .unwrap_or_else(|| withdrawn())
     }
 
     /// To be told of each tile from which a copy has been made for another node. The copy gets a new seal there.
@@ -329,24 +341,26 @@ impl Kernel for Kernels {
     fn run(&self, stint: Stint<Self>) -> Outcome<Self> {
         match stint.steps.last().map(|step| &step.task) {
             Some(Task::Announce(summary)) => Outcome::Finished(summary.clone(), None),
-            _ => geometry::interruptible(self.stop.clone(), || {
+            _ => self.as_a_task(|| {
                 let tile = stint.tile;
                 let run = || geometry::stored::reading(|| self.graph.class(tile).run(&self.node, stint));
                 let outcome = if tile.only_collects() { run() } else { self.node.uses.count(run) };
                 self.graph.schedule.note_task(self.graph.rank(tile));
-                let failed = |failure| Some(Outcome::Finished(Summary::Failed(failure), None));
+                let failed = |failure| Outcome::Finished(Summary::Failed(failure), None);
                 match outcome {
-                    Ok(outcome) => Some(outcome),
+                    Ok(outcome) => outcome,
                     Err(Unreadable::Damaged) => failed(super::Failure::Damaged),
                     Err(Unreadable::Unavailable(_)) => failed(super::Failure::Unavailable),
                     // The rest of the gang goes on, and must not hear that this tile has failed.
-                    Err(Unreadable::Withdrawn) => None,
+                    Err(Unreadable::Withdrawn) => withdrawn(),
                 }
-            })
-            .flatten()
-            .unwrap_or_else(|| std::panic::resume_unwind(Box::new("the attempt was withdrawn"))),
+            }),
         }
     }
+}
+
+fn withdrawn() -> ! {
+    std::panic::resume_unwind(Box::new("the attempt was withdrawn"))
 }
 
 /// A [`TaskClass`] with its types erased.

@@ -234,6 +234,7 @@ impl Pools {
         let (all, count) = (0..sites.len(), self.combinations.len());
         let mut sums = vec![vec![0.0; count]; count];
         for first in all.clone().step_by(STRIP) {
+            geometry::checkpoint();
             let rows = first..all.end.min(first + STRIP);
             let half = self.of_columns(&covariance.tile(sites, rows.clone(), all.clone()));
             for (sums, combination) in sums.iter_mut().zip(&self.combinations) {

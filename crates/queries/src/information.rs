@@ -109,6 +109,7 @@ impl<'a> Probed<'a> {
                 .collect()
         };
         let products = |(nth, whole): (usize, &Vec<f64>)| -> Vec<f64> {
+            geometry::checkpoint();
             let explained = landmarks.as_ref().map_or(vec![0.0; whole.len()], |it| it.form(nth));
             let Some((_, derivative)) = self.by_effects.iter().find(|it| it.0 == nth) else {
                 return between(&whole.iter().zip(explained).map(|(whole, part)| whole - part).collect_vec());
@@ -136,6 +137,7 @@ impl<'a> Probed<'a> {
 
     /// The weights of a probe less its parts along some directions.
     fn contrast(&self, probe: usize, removed: &[Direction]) -> Vec<f64> {
+        geometry::checkpoint();
         let mut weights = padded(&[], self.vectors);
         weights[probe] = 1.0;
         for along in removed {

@@ -1,7 +1,7 @@
 """Draws of a smooth field take several times the quota of `seconds`, and are saved.
 
-Work that outlasts its forecast should be stopped at twice the quota. But most of a simulation runs on other threads,
-and a run is charged only for the thread that took the task. The processor's speed decides whether this case shows that.
+Work that outlasts its forecast should be stopped at twice the quota. But most of a simulation ran on other threads,
+on all the machine's cores, and a run was charged only for the thread that took the task.
 """
 
 import itertools
@@ -12,7 +12,7 @@ from _node_and_children import cpu_seconds
 from cluster import Cluster
 from verdict import verdict
 
-QUOTA, POINT = 2, {"variance": 1, "range": 0.01, "smoothness": 5.5, "nugget": 0.05}
+QUOTA, POINT = 2, {"variance": 1, "range": 0.007, "smoothness": 7, "nugget": 0.05}
 
 
 def table(sites):
@@ -23,15 +23,15 @@ random.seed(1)
 with tempfile.TemporaryDirectory() as folder, Cluster(1, folder, 1, ["--memory=2GiB"]) as cluster:
     cluster.request("POST", "/v1/quotas", {"seconds": QUOTA})
     cluster.token = cluster.request("POST", "/v1/tokens", {"name": "ann"})["token"]
-    grid = cluster.upload(table(itertools.product([(i + 0.5) / 100 for i in range(100)], repeat=2)))
+    grid = cluster.upload(table(itertools.product([(i + 0.5) / 100 for i in range(115)], repeat=2)))
     fit = cluster.new_fit(cluster.upload(table((random.random(), random.random()) for _ in range(200))))
     before = cpu_seconds(cluster)
-    path = f"/v1/fits/{fit}/evaluations/{cluster.submit(fit, POINT, predict_at=grid, draws=20)}?wait=1"
+    path = f"/v1/fits/{fit}/evaluations/{cluster.submit(fit, POINT, predict_at=grid, draws=2)}?wait=1"
     while (found := cluster.request("GET", path))["state"] not in ("saved", "failed"):
         pass
     state, used = found["state"], cpu_seconds(cluster) - before
-assert state == "saved" or found["error"]["code"] == "over_quota", found
+assert state == "saved" or found["error"]["code"] == "over_quota" and used > QUOTA, found
 verdict(
-    state == "saved" and used > 3 * QUOTA,
+    state == "saved" and used > 2.5 * QUOTA,
     f"under a quota of {QUOTA} s, draws were {state} after {used:.1f} processor seconds",
 )

@@ -1,7 +1,6 @@
 //! One field's distribution at a block of sites, given its values at as many earlier sites as that takes.
 
 use geometry::Sites;
-use rayon::prelude::*;
 use tile::{Dense, Original, PANEL, Strided};
 
 use super::blocks::Blocks;
@@ -114,8 +113,9 @@ impl<'a> Field<'a> {
             for some in open.chunks_mut((room.bytes * 3 / 4 / bytes).max(1)) {
                 geometry::checkpoint();
                 (room.before_taking)(some.len() * bytes);
-                some.par_iter_mut()
-                    .for_each(|(block, members)| **block = self.conditional(level, members, nearest, most));
+                geometry::on_idle_cores(some.iter_mut(), |(block, members)| {
+                    **block = self.conditional(level, members, nearest, most)
+                });
                 if some.iter().any(|(block, _)| matches!(block, Some(Err(TooSmooth)))) {
                     return vec![Err(TooSmooth)];
                 }

@@ -47,9 +47,10 @@ impl Evaluating {
             return Err(evaluation.short_of_room(place.receive_budget).into());
         }
         let may_borrow = prepared.may_borrow && place.receive_budget >= LEAST_BUDGET_TO_BORROW;
-        let counters = meter.clone();
+        let (counters, stopwatch) = (meter.clone(), prepared.stopwatch.clone());
         let kernels = Kernels::new(graph.clone(), prepared.allowance, move || counters.take())
-            .stopped_by(prepared.stop);
+            .stopped_by(prepared.stop)
+            .billed_to(Arc::new(move |time| stopwatch.add(time)));
         Ok(Self {
             evaluation,
             graph,
@@ -97,7 +98,7 @@ impl Program for Evaluating {
 
     fn output(&self, _: Tile, summary: &Summary) -> Option<Box<Verdict>> {
         let Summary::Ending(ending) = summary else { return None };
-        Some(Box::new(self.evaluation.verdict(ending)))
+        Some(Box::new(self.kernels.as_a_task(|| self.evaluation.verdict(ending))))
     }
 
     fn panicked(message: String) -> Box<Verdict> {
