@@ -30,4 +30,4 @@ We did not add the gaps and the covariates to the draft's forecast. The gaps are
 - Draws, leaving out whole sites, screening and few stations with many rows still load all rows on every node. Admission counts that, so they are refused, and no node is overrun.
   They need algorithms that work by pieces. A model in time [now has a stored form](../decisions/space-and-time.md), and its case is `tests/bugs/memory/a_model_in_time_has_all_its_rows_on_every_node.py`.
 - A run gives its memory up to another analyst [only in its first half](long-run-keeps-its-memory.md).
-- Small writes to the ledger have no share.
+- Small writes to the ledger had no share. That is [mended](../decisions/gate.md).

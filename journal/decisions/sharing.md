@@ -50,6 +50,6 @@ upgrade, which `tests/test_upgrade.py` caught. So the derivation stays, and a to
 ## What is left
 
 - Several tokens with different names can fill a resource together.
-- The rate of small writes to the ledger has no share. Only the share of connections bounds it.
+- Reads and small writes of the ledger had no share. They got one with [the gate](gate.md).
 - A deleted dataset leaves a small entry in the record for good, so uploading and deleting in a loop grows the record slowly.
 - A run that is [past half its forecast](../bugs/long-run-keeps-its-memory.md) keeps its memory until it ends, whoever waits for it.

@@ -25,10 +25,16 @@ pub struct Sessions {
     node: Arc<Node>,
     /// That of the token which the nodes were started with. It cannot be revoked.
     first: Arc<Session>,
-    /// The tokens that were in force when they were last checked, each with its owner's lane.
-    known: Mutex<HashMap<Digest, (Arc<Lane>, Weak<Session>)>>,
+    /// The tokens that were in force when they were last checked.
+    known: Mutex<HashMap<Digest, Known>>,
     lanes: ByOwner<Lane>,
     strangers: Arc<Lane>,
+}
+
+struct Known {
+    /// Its owner's, in which it is checked when it comes again.
+    lane: Arc<Lane>,
+    session: Weak<Session>,
 }
 
 /// A token, for as long as any connection or request has it.
@@ -54,7 +60,7 @@ impl Sessions {
         if self.node.secrets.is_operator(&hash) {
             return Ok((self.first.clone(), true));
         }
-        let lane = self.known.lock().get(&hash).map_or(&self.strangers, |(lane, _)| lane).clone();
+        let lane = self.known.lock().get(&hash).map_or(&self.strangers, |known| &known.lane).clone();
         let watched = || self.watched(&hash).filter(|it| it.is_in_force()).map(|it| (it, false));
         let check = async {
             // Another request may have shown the token while this one waited.
@@ -74,7 +80,7 @@ impl Sessions {
     }
 
     fn watched(&self, hash: &Digest) -> Option<Arc<Session>> {
-        self.known.lock().get(hash)?.1.upgrade()
+        self.known.lock().get(hash)?.session.upgrade()
     }
 
     /// For a token that the leader has just confirmed.
@@ -86,7 +92,9 @@ impl Sessions {
             return session;
         }
         let session = Session::new(caller, Some(hash), &self.lanes);
-        self.known.lock().insert(hash, (session.lane.clone(), Arc::downgrade(&session)));
+        self.known
+            .lock()
+            .insert(hash, Known { lane: session.lane.clone(), session: Arc::downgrade(&session) });
         tokio::spawn(watch(self.node.ledger.clone(), hash, Arc::downgrade(&session)));
         session
     }
