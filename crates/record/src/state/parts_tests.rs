@@ -81,6 +81,38 @@ fn a_dataset_is_sent_again_under_a_full_quota_and_counts_the_sites_that_its_part
 }
 
 #[test]
+fn an_outline_has_the_copies_of_its_weakest_part() {
+    let mut state = cluster(5, None, u64::MAX);
+    let dataset = state.upload_parts("ann", &[1, 2, 3]).unwrap();
+    state.order_repair(dataset.parts[1].sources[0].id, [2; 32]);
+    let listed =
+        |name| match state.answer(&Query::Outlines { caller: analyst(name), from: 1 }, ([0; 4], 0).into()) {
+            Ok(Reply::Datasets(page)) => {
+                Vec::from_iter(page.iter().map(|it| (it.id, it.n, it.parts.len(), it.sound_copies())))
+            }
+            other => panic!("{other:?}"),
+        };
+    assert_eq!((listed("ann"), listed("bob")), (vec![(dataset.id, 30, 1, COPIES - 1)], vec![]));
+}
+
+#[test]
+fn the_end_of_a_loan_charges_the_parts_that_its_datasets_had_kept_free() {
+    let mut state = cluster(5, None, u64::MAX);
+    for contents in [[1, 2], [3, 4]] {
+        let id = state.upload_parts("ann", &contents).unwrap().id;
+        state.note_loan(id, true, Some(7));
+    }
+    let upload = state.open_parts("ann", 3);
+    [1, 3]
+        .into_iter()
+        .enumerate()
+        .for_each(|(nth, it)| drop(state.send_part("ann", (upload, nth), it).unwrap()));
+    assert_eq!(state.storage_of("ann"), 4 * MIB);
+    state.on_behalf_of("ann", Order::EndLoan(7)).unwrap();
+    assert_eq!((state.storage_of("ann"), state.recharges), (2 * MIB, None));
+}
+
+#[test]
 fn a_fit_keeps_no_part_of_its_deleted_dataset_in_the_record() {
     let mut state = cluster(5, None, u64::MAX);
     let parts_after_forgetting = |state: &mut State| {
