@@ -502,7 +502,7 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
         node.variances.store(&node.ledger, &run.dataset, variances).await;
     }
     if let Some(timeline) = answer.trace.take() {
-        apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;
+        apart.trace = node.traces.keep(run, timeline, node.datasets.draft()).await;
     }
     let answer = Arc::new(answer);
     if answer.prediction.is_some()

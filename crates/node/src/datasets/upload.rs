@@ -119,9 +119,13 @@ impl Incoming {
             match self.arrival.allow(size.min(self.most_charged), ahead).await {
                 Err(refusal @ ledger::Error::OverQuota { used, .. }) => {
                     let (_, required) = self.ledger.upload_targets(Digest::default()).await?;
-                    let own = owned_by(&self.ledger, self.arrival.caller(), self.part).await?;
-                    let lacking = own.iter().filter(|dataset| dataset.sound_copies() < required);
-                    let longest_lacking = lacking.map(|dataset| dataset.size).max().unwrap_or(0);
+                    let mut longest_lacking = 0;
+                    let note = |file: &Dataset| {
+                        if file.sound_copies() < required {
+                            longest_lacking = file.size.max(longest_lacking);
+                        }
+                    };
+                    for_each_own_file(&self.ledger, self.arrival.caller(), self.part, note).await?;
                     self.excess = Some(Excess { refusal, longest: used, longest_lacking });
                 }
                 charged => charged?,
@@ -138,23 +142,26 @@ impl Incoming {
     }
 }
 
-/// The files of the caller's datasets, or their parts, and the file that an upload already has as this `part`.
-async fn owned_by(
+/// Visits the files of the caller's datasets, or their parts, and the file that an upload already has as this `part`. They may be
+/// tens of thousands, so only one page is held at a time.
+async fn for_each_own_file(
     ledger: &Ledger,
     caller: &Caller,
     part: Option<(UploadId, usize)>,
-) -> Result<Vec<Dataset>, api::Error> {
-    let (mut own, mut from) = (Vec::new(), 1);
+    mut visit: impl FnMut(&Dataset),
+) -> Result<(), api::Error> {
     if let Some((upload, number)) = part {
-        own.extend(ledger.part(caller, upload, number).await?);
+        ledger.part(caller, upload, number).await?.iter().for_each(&mut visit);
     }
+    let mut from = 1;
     loop {
         let page = ledger.datasets(caller, from).await?;
-        let Some(last) = page.last() else { return Ok(own) };
+        let Some(last) = page.last() else { return Ok(()) };
         from = last.id + 1;
-        own.extend(
-            page.iter().filter(|dataset| dataset.owner == caller.owner).flat_map(Dataset::files).cloned(),
-        );
+        page.iter()
+            .filter(|dataset| dataset.owner == caller.owner)
+            .flat_map(Dataset::files)
+            .for_each(&mut visit);
     }
 }
 
@@ -290,7 +297,13 @@ impl Datasets {
             Fate::Hashed(hasher) => (hasher.finalize().into(), None),
         };
         if let Some(Excess { refusal, .. }) = excess {
-            let known = owned_by(&self.ledger, caller, part).await?.into_iter().find(|it| it.hash == hash);
+            let mut known = None;
+            let note = |file: &Dataset| {
+                if file.hash == hash {
+                    known.get_or_insert_with(|| file.clone());
+                }
+            };
+            for_each_own_file(&self.ledger, caller, part, note).await?;
             return self.copy_again(known.ok_or(refusal)?, csv, arrival).await;
         }
         let csv = csv.expect("a file within the quota is kept");

@@ -11,8 +11,6 @@ use super::app::App;
 use super::body::Arriving;
 use super::errors::not_found;
 
-/// Who owns the work of the token that the nodes were started with.
-pub const OPERATOR: &str = "operator";
 const LONGEST_JSON: usize = 16 << 10;
 /// A parsed body can take many times its length, so a long one may have only this many numbers and strings. That is
 /// enough for the most new sites with the most covariates.
@@ -22,11 +20,6 @@ const MOST_STRINGS: usize = 4096;
 const NUMBER_BYTES: usize = 16;
 const STRING_BYTES: usize = 256;
 const LONGEST_KEY: usize = 255;
-
-/// Whom the token that the nodes were started with stands for.
-pub fn operator() -> Caller {
-    Caller { owner: OPERATOR.into(), role: Role::Operator }
-}
 
 pub fn require_operator(caller: &Caller) -> Result<(), ledger::Error> {
     if caller.role == Role::Operator { Ok(()) } else { Err(ledger::Error::Forbidden) }

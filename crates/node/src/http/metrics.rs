@@ -14,8 +14,9 @@ use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
 use super::app::{App, Exchange, Requests};
-use super::extract::{operator, require_operator};
+use super::extract::require_operator;
 use super::ready::VOTERS_TO_SPARE_ONE;
+use super::sessions::operator;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// An analyst sees the memory of work rounded up to one of so many steps.

@@ -9,17 +9,23 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ledger::turns::ByOwner;
-use ledger::{CallKind, Caller, Digest, Error, Ledger, Outcome};
+use ledger::{CallKind, Caller, Digest, Error, Ledger, Outcome, Role};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use super::extract::operator;
 use super::lanes::Lane;
 use crate::Node;
 
 /// How often the leader is asked about a token that some connection or request has.
 const GLANCE: Duration = Duration::from_secs(1);
+/// Who owns the work of the token that the nodes were started with.
+pub const OPERATOR: &str = "operator";
+
+/// Whom the token that the nodes were started with stands for.
+pub fn operator() -> Caller {
+    Caller { owner: OPERATOR.into(), role: Role::Operator }
+}
 
 pub struct Sessions {
     node: Arc<Node>,

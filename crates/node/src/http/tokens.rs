@@ -6,7 +6,8 @@ use ledger::{Caller, Role};
 
 use super::app::App;
 use super::errors::Reply;
-use super::extract::{Document, Key, OPERATOR, Path, require_operator};
+use super::extract::{Document, Key, Path, require_operator};
+use super::sessions::OPERATOR;
 use crate::secrets::Secrets;
 
 const LONGEST_NAME: usize = 64;
