@@ -7,6 +7,7 @@
 //! and are not recorded. So it is always safe to condemn the file of an upload that seems to have failed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::State;
 use super::accounts::dataset_cost;
@@ -14,9 +15,6 @@ use super::keys::Subject;
 use super::parts::Whole;
 use crate::record::*;
 use crate::{Error, Kind};
-
-/// How many of the latest condemnations the members are told of.
-const LATEST_CONDEMNED: usize = 16;
 
 impl State {
     pub(super) fn delete_dataset(&mut self, caller: &Caller, id: DatasetId) -> Result<Subject, Error> {
@@ -38,7 +36,7 @@ impl State {
         let dataset = self.dataset_mut(id);
         (dataset.deleted, dataset.doubts) = (true, Vec::new());
         let (hash, owner) = (dataset.hash, dataset.owner.clone());
-        let file = self.files.entry(hash).or_default();
+        let file = Arc::make_mut(self.files.entry(hash).or_default());
         file.datasets.remove(&owner);
         let charge = file.charge();
         if file.is_wanted() {
@@ -66,7 +64,7 @@ impl State {
     }
 
     fn condemn_with(&mut self, hash: Digest, dataset: Option<DatasetId>) {
-        let file = self.files.entry(hash).or_default();
+        let file = Arc::make_mut(self.files.entry(hash).or_default());
         // An emptied tree keeps its last node, unless it is cleared.
         file.datasets.clear();
         file.holders.clear();
@@ -81,19 +79,6 @@ impl State {
         self.expected_uploads.remove(&hash);
         self.members.values_mut().for_each(|enrolled| _ = enrolled.fetches.remove(&hash));
         self.order_sweep(Some(Condemned::new(&hash, dataset)));
-    }
-
-    /// Of every member, since any may have kept a copy after computing on it. With no `cause` it is for all files.
-    pub(super) fn order_sweep(&mut self, cause: Option<Condemned>) {
-        self.condemnations += 1;
-        match cause.filter(|_| self.has_format_24) {
-            Some(cause) => self.latest_condemned.insert(0, cause),
-            None => self.latest_condemned.clear(),
-        }
-        self.latest_condemned.truncate(LATEST_CONDEMNED);
-        for id in Vec::from_iter(self.members.keys().copied()) {
-            self.touch(id);
-        }
     }
 
     /// Returns the file's era.
