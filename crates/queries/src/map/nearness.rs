@@ -5,7 +5,7 @@
 //! It does not depend on the gang.
 //!
 //! Three limits bound what a node collects, wherever the targets and the data lie. A batch that lies over many parcels is
-//! [cut](cut). Only a batch's [candidates](Vicinity::candidates) can be near it. And a [round](rounds) ends before its batches
+//! [cut]. Only a batch's [candidates](Vicinity::candidates) can be near it. And a [round](rounds) ends before its batches
 //! have too many candidates between them. See `journal/decisions/bounded-maps.md`.
 
 use std::collections::BTreeSet;
@@ -132,7 +132,8 @@ impl<'a> Vicinity<'a> {
     fn candidates(&self) -> Vec<usize> {
         let usual = self.usual_diagonal();
         let across = 2.0 + 2.0 * 2_f64.sqrt() * self.reach(MARGIN * usual, usual) / usual;
-        let count = usual_candidates(self.mapping).max((across * across) as usize);
+        let for_noise = if self.mapping.is_frugal { 0 } else { (across * across) as usize };
+        let count = usual_candidates(self.mapping).max(for_noise);
         let left_out = self.mapping.new.is_none().then_some(self.batch);
         let others = self.largest_first().filter(|&parcel| Some(parcel) != left_out);
         left_out.into_iter().chain(others).take(count).collect()
