@@ -60,7 +60,7 @@ The independent testing of storage found four faults in that version. A voter sa
 | `lost-data/voters_that_missed_an_upload_vouch_once_another_has_left`, `lost-data/voters_that_missed_an_upload_vouch_if_another_starts_late` | Half of *today's* voters were enough. Two that had missed the upload were half of three |
 | `lost-data/a_leader_that_is_put_back_in_place_clears_the_other_voters_doubt` | The leader's word cleared the doubt of a copied ledger before the voter had read it |
 | `security/a_node_that_is_moved_after_the_cluster_has_grown_keeps_deleted_tables`, `security/a_node_that_is_moved_while_the_cluster_grows_keeps_deleted_tables` | A new voter learnt only what half the voters knew, and three of five were new |
-| `security/an_upgrade_onto_new_disks_keeps_deleted_tables` | [Still open](#an-upgrade-onto-new-disks) |
+| `security/an_upgrade_onto_new_disks_keeps_deleted_tables` | [See below](#an-upgrade-onto-new-disks) |
 
 Now [one voter that has seen a break overrules all others](../decisions/guarantors-for-copied-folders.md), and a new voter learns from any that knows.
 
@@ -70,16 +70,25 @@ A voter of format 24 or before keeps no evidence, so the leader's word stands fo
 Nothing is lost, but deleted tables stay for 14 days. To believe the earlier voters unasked would erase last copies when a partly upgraded cluster is put back.
 It showed in 9 of 30 upgrades from 5f7bdd7f, and in 10 of 30 such upgrades to 252daf64.
 
+**Fix.** The earlier voters do give evidence: their heartbeats name their incarnations. If half the voters are still the processes whose joining is in the copied log, no majority has been put back since, and the leader drops its doubt (`ledger/src/leader/continuity.rs`).
+The case then showed in none of 32 runs, against 7 of 12 just before. **Cost:** a leader on a copy holds the first sweeps until it has heard those voters, for 4 s at most.
+
 ## A power cut just after a late copy
 
 The simulator's `tables_on_bad_disks` found this, in one of 480 seeds of all scenes. By its log, a node erased a deleted table, noted that, got a copy of it again, and lost power before its next sweep.
-That looks like a ledger which lacks a later upload (`Findings::judge`), so the file was set aside, and stays for 14 days. **It is open.** Seed 372 shows it, and is listed as expected to fail (`simulator/src/main.rs`). We did not try to show it with 252daf64, whose `judge` is the same.
+That looks like a ledger which lacks a later upload (`Findings::judge`), so the file was set aside, and stays for 14 days. Seed 372 showed it. We did not try to show it with 252daf64, whose `judge` is the same.
 
 | Tried or weighed | Why not |
 |---|---|
 | A note that has no count of deletions while its folder is empty | Built. The seed still failed |
 | Believing the deletion of any file that is newer than the note | An upload is acknowledged even if its holder's disk refuses the note. Under an older ledger that file would then be erased |
 | Lowering the note's count before an erased file is saved again | The same, if the disk takes that write and refuses the next |
+| Refusing a late copy with an error | An upload that races with a deletion would fail, where it now makes its copies again |
+
+**Fix.** The judgement is unchanged, and the state that it misread no longer arises (`node/src/datasets/pending.rs`). A node asks the ledger before it saves a file that it lacks, and drops one that has been deleted.
+That equals a copy that was saved and erased at once: the file's era has ended, so the ledger does not record it. From before the question the sweep treats the file as present, so the note counts no deletion that it has yet to carry out.
+
+**Cost.** One more reading of the ledger for each new copy, and a node that reaches no leader saves none. **Test.** The scene `late_copies`.
 
 ## What cannot be mended
 

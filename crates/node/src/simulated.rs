@@ -52,6 +52,13 @@ impl Files {
         }
     }
 
+    /// As a node does that has computed on a dataset.
+    pub async fn keep_a_spare_copy(&self, text: Vec<u8>) -> std::io::Result<()> {
+        let mut draft = self.datasets.draft();
+        draft.append(&text)?;
+        self.datasets.save_spare(draft.finish()).await
+    }
+
     /// As `POST /v1/datasets` does, but without parsing the `text`.
     pub async fn upload(&self, caller: &Caller, text: Vec<u8>) -> Result<DatasetId, api::Error> {
         let mut incoming = self.datasets.receive(caller, None);

@@ -33,8 +33,6 @@ use tracing_subscriber::fmt::format::Writer;
 
 /// Of a range of seeds, one in this many is run twice, and must take the same course.
 const REPEATED_EVERY: u64 = 23;
-/// Seeds that are expected to fail in a range, each only with these words. The README's known issues describe their bugs.
-const OPEN: [(u64, &str); 1] = [(372, "deleted tables were set aside")];
 const STACK_BYTES: usize = 256 << 20;
 
 /// Runs ledgers under simulated faults, and checks what their clients are told.
@@ -119,7 +117,7 @@ fn play(seed: u64, folder: &Path) {
 
 /// Each seed has a process of its own, since the clock and the network are global.
 fn run_many(seeds: impl Iterator<Item = u64> + Send, jobs: usize) -> ExitCode {
-    let (seeds, [passed, failed, known]) = (Mutex::new(seeds), [0; 3].map(AtomicU64::new));
+    let (seeds, [passed, failed]) = (Mutex::new(seeds), [0; 2].map(AtomicU64::new));
     let next = || seeds.lock().unwrap().next();
     let work = || {
         while let Some(seed) = next() {
@@ -127,17 +125,12 @@ fn run_many(seeds: impl Iterator<Item = u64> + Send, jobs: usize) -> ExitCode {
             failure
                 .iter()
                 .for_each(|why| println!("scripts/simulate {seed}  # {}: {why}", scenes::of(seed).0));
-            let count = match failure {
-                None => &passed,
-                Some(why) if OPEN.iter().any(|&(open, words)| open == seed && why.contains(words)) => &known,
-                Some(_) => &failed,
-            };
-            count.fetch_add(1, Relaxed);
+            if failure.is_none() { &passed } else { &failed }.fetch_add(1, Relaxed);
         }
     };
     thread::scope(|scope| (0..jobs).for_each(|_| _ = scope.spawn(work)));
-    let [passed, failed, known] = [passed, failed, known].map(AtomicU64::into_inner);
-    println!("test result: {passed} passed; {failed} failed; {known} xfailed");
+    let [passed, failed] = [passed, failed].map(AtomicU64::into_inner);
+    println!("test result: {passed} passed; {failed} failed");
     if passed > 0 && failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 

@@ -34,7 +34,7 @@ pub fn tables() -> MutexGuard<'static, Tables> {
     STATE.try_lock().expect("the tables are not held while time passes")
 }
 
-fn text(table: Table) -> Vec<u8> {
+pub fn text(table: Table) -> Vec<u8> {
     format!("x,y,value\n0,0,{table}\n").into()
 }
 

@@ -66,7 +66,7 @@ impl Datasets {
     /// Learns what the voters know, and notes that.
     async fn take_over(&self) {
         loop {
-            match self.ask_all().await {
+            match self.among_the_same_voters(|| self.ask_all()).await {
                 Some(since) if self.guarantee.extend_to(since) => return drop(self.askers.next_note().await),
                 None if self.ledger.has_a_vote() => sleep(PAUSE).await,
                 _ => return,
@@ -95,13 +95,19 @@ impl Datasets {
         let note = findings.note.as_ref().filter(|it| it.name == history.name() && it.mark.is_some());
         let (mark, present) = (note.and_then(|it| it.mark), fates.standing.map(|it| it.mark));
         let (own, has_voted) = (self.guarantee.statement(), self.guarantee.voters_at_start.is_some());
-        let is_suspect = own.is_suspect && (has_voted || self.is_a_guarantor());
-        let since = match sign {
-            _ if is_suspect => self.ask_half(mark.unwrap_or(u64::MAX)).await,
-            Sign::Unbroken => own.unbroken_since.or(note.filter(|_| has_voted).map(|it| it.unbroken_since)),
-            Sign::Copied { .. } => self.ask_all().await,
-            Sign::Broken => None,
+        let inquire = || async move {
+            let is_suspect = own.is_suspect && (has_voted || self.is_a_guarantor());
+            let since = match sign {
+                _ if is_suspect => self.ask_half(mark.unwrap_or(u64::MAX)).await,
+                Sign::Unbroken => {
+                    own.unbroken_since.or(note.filter(|_| has_voted).map(|it| it.unbroken_since))
+                }
+                Sign::Copied { .. } => self.ask_all().await,
+                Sign::Broken => None,
+            };
+            (is_suspect, since)
         };
+        let (is_suspect, since) = self.among_the_same_voters(inquire).await;
         let has_seen_a_break = fates.standing.is_some_and(|it| it.went_back) && mark >= Some(own.broken_at);
         if has_seen_a_break || is_suspect && since.is_none() {
             self.guarantee.add_break(present.unwrap_or_default());
@@ -113,6 +119,23 @@ impl Datasets {
                 since.is_none_or(|it| mark < it.max(self.guarantee.statement().broken_at))
             }
             Sign::Broken => true,
+        }
+    }
+
+    /// Begins an inquiry again whenever the voters change. A node that has moved would otherwise wait for its own former address.
+    async fn among_the_same_voters<F: Future>(&self, inquire: impl Fn() -> F) -> F::Output {
+        loop {
+            let voters = self.ledger.voters();
+            let changed = async {
+                while self.ledger.voters() == voters {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = inquire() => return outcome,
+                () = changed => {}
+            }
         }
     }
 

@@ -299,6 +299,11 @@ impl Disk {
         std::mem::take(&mut self.saves.lock())
     }
 
+    /// Whether a save has begun during this sweep.
+    pub(super) fn has_new_saves(&self) -> bool {
+        !self.saves.lock().is_empty()
+    }
+
     /// Returns those that may still be on the disk. It spares a file whose saving has begun during this sweep, which may be for
     /// a new upload of a file that was condemned a moment ago.
     pub fn erase(&self, condemned: &[Digest]) -> Vec<Digest> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ledger::Digest;
+use ledger::{Digest, Ledger};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -19,6 +19,7 @@ use transport::Endpoint;
 
 use super::content::{Content, Draft, Verified, damage};
 use super::disk::Disk;
+use super::pending::Pending;
 use super::spread::Sources;
 use crate::calls::{self, Question, Service};
 use crate::memory::Account;
@@ -125,6 +126,9 @@ impl Turn {
 pub struct Files {
     /// Rung after each save.
     pub saved: Arc<Notify>,
+    pub(super) pending: Pending,
+    /// Without one, no file counts as deleted.
+    ledger: Option<Ledger>,
     account: Arc<Account>,
     chunks: Semaphore,
     syncs: Arc<Semaphore>,
@@ -141,11 +145,14 @@ impl Files {
         endpoint: Endpoint,
         disk: Disk,
         account: Arc<Account>,
+        ledger: Option<Ledger>,
     ) -> (Arc<Self>, mpsc::Receiver<Digest>) {
         let (doubts, doubted) = mpsc::channel(MOST_DOUBTS);
         let (slots, arrivals) = (Mutex::default(), watch::Sender::new(()));
         let files = Arc::new(Self {
             saved: Arc::default(),
+            pending: Pending::default(),
+            ledger,
             account,
             chunks: Semaphore::new(CHUNKS_AT_ONCE),
             syncs: Arc::new(Semaphore::new(SYNCS_AT_ONCE)),
@@ -225,12 +232,21 @@ impl Files {
         Some(File { verified, _served: slot })
     }
 
-    /// Returns once the file is synced to this node's disk.
+    /// Returns once the file is synced to this node's disk, or is known to have been [deleted on its way](super::pending).
+    /// The ledger then records no copy that was begun before, just as if this one had been saved and erased.
     pub async fn save(&self, file: File) -> io::Result<()> {
-        let bell = self.saved.clone();
+        let (bell, hash) = (self.saved.clone(), file.verified.hash);
+        let pending = self.pending.add(hash);
+        if let Some(ledger) = &self.ledger
+            && !self.has(hash).await
+            && Box::pin(ledger.is_deleted(hash)).await.map_err(io::Error::other)?
+        {
+            return Ok(());
+        }
         // Rung by the thread that saves, because the caller gives up if the file is condemned meanwhile.
         let save = move |disk: &Disk| {
             let saved = disk.save(&file.verified);
+            drop(pending);
             bell.notify_one();
             saved
         };
@@ -422,7 +438,7 @@ mod tests {
         let endpoint = Endpoint::bind(([127, 0, 0, 1], 0).into(), None, secret).await.unwrap();
         let address = endpoint.me().address;
         let account = Account::new(crate::Budget::new(1 << 30, None).unwrap(), 1);
-        (Files::start(endpoint, Disk::open(folder.path().join(name)), account).0, address)
+        (Files::start(endpoint, Disk::open(folder.path().join(name)), account, None).0, address)
     }
 
     #[tokio::test]

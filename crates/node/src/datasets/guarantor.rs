@@ -35,6 +35,8 @@ impl Question for Compare {
 #[derive(Clone)]
 pub(super) struct Guarantee {
     statement: watch::Sender<Statement>,
+    /// Whether the node has swept since its start. That settles any suspicion.
+    pub has_swept: watch::Sender<bool>,
     /// How many voters there were when the node started, if it was one of them.
     pub voters_at_start: Option<usize>,
 }
@@ -48,7 +50,7 @@ impl Guarantee {
                 || voters_at_start.is_some() && ledger.is_from_a_copy();
         let broken_at = findings.note.as_ref().map_or(0, |note| note.broken_at);
         let statement = watch::Sender::new(Statement { unbroken_since: None, broken_at, is_suspect });
-        let guarantee = Self { statement, voters_at_start };
+        let guarantee = Self { statement, has_swept: watch::Sender::default(), voters_at_start };
         let served = guarantee.clone();
         calls::answer(endpoint, move |Compare { broken_at }| {
             served.add_break(broken_at);
@@ -59,6 +61,13 @@ impl Guarantee {
 
     pub fn statement(&self) -> Statement {
         *self.statement.borrow()
+    }
+
+    /// Until then the node cannot vouch for the next one that is moved.
+    pub async fn until_judged(&self) {
+        if self.statement().is_suspect {
+            drop(self.has_swept.subscribe().wait_for(|&has| has).await);
+        }
     }
 
     /// Ends any suspicion.

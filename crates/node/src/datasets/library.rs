@@ -85,7 +85,7 @@ impl Datasets {
         let findings = Findings::at_start(&disk);
         let guarantee = Guarantee::serve(&endpoint, &ledger, &findings);
         let (first_findings, askers) = (findings.into(), Askers::serve(&endpoint));
-        let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
+        let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone(), Some(ledger.clone()));
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
@@ -114,6 +114,11 @@ impl Datasets {
             scans: Shares::with_limit(threads as u64 + FURTHER_SCANS, threads as u64 + 1),
             account,
         }
+    }
+
+    #[cfg(simulated)]
+    pub async fn save_spare(&self, file: Verified) -> std::io::Result<()> {
+        self.files.save(self.files.adopt(file).await).await
     }
 
     pub fn is_cached(&self, hash: &Digest) -> bool {

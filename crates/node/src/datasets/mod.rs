@@ -22,6 +22,7 @@ mod names;
 mod noting;
 mod ordering;
 mod parts;
+mod pending;
 mod repair;
 mod repairs;
 mod room;

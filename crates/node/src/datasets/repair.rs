@@ -153,6 +153,7 @@ impl Datasets {
     /// How many files must still be copied or checked before this node has caught up. Those that its last disk held may be
     /// ordered on any node, so all count. Once there were none, later losses do not count against this node.
     pub async fn files_awaited(&self) -> Result<u64, ledger::Error> {
+        self.guarantee.until_judged().await;
         if self.repairs.has_caught_up.load(Relaxed) {
             return Ok(0);
         }

@@ -4,7 +4,7 @@
 //! file when the ledger's [history has gone back](super::history). A sweep decides from one reading of the ledger, and makes
 //! none if no file here is concerned.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
@@ -105,6 +105,7 @@ impl Datasets {
                 false => None,
             };
             if let Some(swept) = swept {
+                self.guarantee.has_swept.send_replace(true);
                 askers.drain(..).for_each(|asker| _ = asker.send(swept.is_noted));
             }
             let is_concerned = |dataset: DatasetId| scope.has(|it| it.matches_dataset(dataset));
@@ -143,6 +144,7 @@ impl Datasets {
         (condemnations, is_note_awaited): (u64, bool),
     ) -> Result<Swept, Error> {
         let (disk, folder) = (self.files.disk().clone(), aside.clone());
+        let pending = self.files.pending.files();
         let look = move || (disk.list().ok(), disk.begin_sweep(), folder.files(), disk.note_file().read());
         let (listed, saved, mut set_aside, written) = blocking(look).await;
         // A guarantor has a note to renew even if it has no file.
@@ -152,15 +154,17 @@ impl Datasets {
         // The first save has begun a note.
         findings.note = findings.note.take().or(written.map(|(note, _)| note));
         findings.erasable.extend(&saved);
-        findings.unsettled.extend(saved);
+        findings.unsettled.extend(&saved);
         let (is_listed, held) = (listed.is_some(), listed.unwrap_or_default());
+        findings.erasable.extend(pending.iter().filter(|hash| !held.contains(hash)));
+        let present = BTreeSet::from_iter(held.iter().copied().chain(saved).chain(pending));
         let is_note_awaited = is_note_awaited || findings.owes_note;
         let must_ask = is_note_awaited || is_note_due;
         let in_memory = [self.cache.hashes(), self.forms.hashes()].concat();
         let (history, fates, asked, went_back) = loop {
             let is_concerned =
                 |hash: &Digest| findings.unsettled.contains(hash) || scope.has(|it| it.matches_file(hash));
-            let asked = Vec::from_iter(held.iter().copied().filter(is_concerned));
+            let asked = Vec::from_iter(present.iter().copied().filter(is_concerned));
             if asked.is_empty() && !in_memory.iter().chain(&set_aside).any(is_concerned) && !must_ask {
                 if is_listed {
                     self.skip_sweep(findings, &held, &set_aside).await;
@@ -193,6 +197,7 @@ impl Datasets {
             broken_at,
         };
         let deletions = if matches!(scope, Scope::All) { fates.condemnations } else { condemnations };
+        let pending = self.files.pending.clone();
 
         let (disk, aside) = (self.files.disk().clone(), aside.clone());
         let (cache, forms, doubtful) = (self.cache.clone(), self.forms.clone(), findings.doubtful.clone());
@@ -206,10 +211,14 @@ impl Datasets {
             let mut left = aside.take(doubtful);
             let doubtful = left.clone();
             left.extend(
-                disk.erase(&Vec::from_iter(to_erase.into_iter().filter(|it| !doubtful.contains(it)))),
+                disk.erase(&Vec::from_iter(to_erase.iter().copied().filter(|it| !doubtful.contains(it)))),
             );
+            let pending = pending.files();
+            left.extend(to_erase.iter().filter(|hash| pending.contains(hash)));
             if left.is_empty() {
-                note.deletions = note.deletions.max(Some(deletions));
+                // A file whose save has begun meanwhile was not asked about, and one of the latest deletions may be its own.
+                let is_quiet = pending.is_empty() && !disk.has_new_saves();
+                note.deletions = note.deletions.max(Some(if is_quiet { deletions } else { condemnations }));
             }
             // Until all is set aside, the old note must tell the next process to do so.
             let is_noted = is_listed && doubtful.is_empty() && disk.keep_note(&note, keeps_a_note).is_ok();

@@ -64,6 +64,30 @@ pub fn tables_on_bad_disks(world: &mut World) {
     world.expect_nothing_set_aside();
 }
 
+/// A copy reaches a node just before its table is deleted, or long after. The power goes before the node's next sweep.
+pub fn late_copies(world: &mut World) {
+    (world.keeps_files, tables().is_idle) = (true, true);
+    world.found(any(&[3, 4]));
+    for table in 0..4 {
+        world.upload(table);
+        world.linger(2000);
+        let (node, is_early) = (any(&world.members), rand::random_ratio(1, 3));
+        if is_early {
+            world.keep_a_spare_copy(node, table);
+        }
+        world.delete_a_table(table);
+        if !is_early {
+            world.linger(2000);
+            world.keep_a_spare_copy(node, table);
+        }
+        world.linger(500);
+        world.cut_the_power(&[node]);
+        world.heal();
+    }
+    world.delete_all_tables();
+    world.expect_nothing_set_aside();
+}
+
 /// The power goes just as a table is acknowledged, and all voters get ledgers from before that. Those know the table only as
 /// another owner's, who deletes it. Disks may fail while it is being set aside.
 pub fn older_ledgers(world: &mut World) {

@@ -15,7 +15,7 @@ macro_rules! scenes {
     ($($module:ident::$scene:ident,)*) => { [$((stringify!($scene), $module::$scene)),*] };
 }
 
-const SCENES: [Scene; 25] = scenes![
+const SCENES: [Scene; 26] = scenes![
     faults::random_faults,
     faults::random_faults,
     faults::random_faults,
@@ -41,6 +41,7 @@ const SCENES: [Scene; 25] = scenes![
     disks::tables_on_bad_disks,
     disks::older_ledgers,
     disks::copied_folders,
+    disks::late_copies,
 ];
 
 pub fn of(seed: u64) -> Scene {

@@ -113,6 +113,26 @@ impl World {
         });
     }
 
+    /// The node has a copy in memory, and now gets round to saving it.
+    pub fn keep_a_spare_copy(&mut self, node: Node, table: Table) {
+        tell(format_args!("have {node} save a copy of table {table}"));
+        let files = self.machines[node].files().expect("it is running").clone();
+        drop(self.machines[node].spawn(async move { files.keep_a_spare_copy(tables::text(table)).await }));
+    }
+
+    /// Returns once that is acknowledged, and does not wait for the files to go.
+    pub fn delete_a_table(&mut self, table: Table) {
+        tell(format_args!("delete table {table}"));
+        let (id, _) = tables().kept.extract_if(.., |_, kept| *kept == table).next().expect("it was uploaded");
+        self.until("a table was deleted", |world| {
+            world
+                .ask(any(&world.running()), async move |it| {
+                    it.delete_dataset(&operator("auditor"), None, id).await
+                })
+                .is_ok()
+        });
+    }
+
     fn copies(&self, table: Table, folder: &str) -> usize {
         self.machines.iter().filter(|machine| tables::is_in(&machine.dir.join(folder), table)).count()
     }
