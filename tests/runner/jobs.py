@@ -14,7 +14,7 @@ ROOT = Path(__file__).resolve().parents[2]
 # A copy, because the test of the wheel builds in `target/release` while other tests start nodes.
 PROGRAM = ROOT / "target/tested/cholla"
 SIMULATOR = ROOT / "target/simulated/simulator/simulator"
-SEEDS, SEEDS_IN_A_JOB = 480, 40
+SEEDS, SEEDS_IN_A_JOB = 580, 58
 
 
 def cargo(*arguments: str) -> list[str]:

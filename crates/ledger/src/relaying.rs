@@ -112,5 +112,6 @@ fn other_leader(context: &Context, voter: &Voter) -> Option<SocketAddr> {
 }
 
 fn no_leader(context: &Context) -> Answer {
-    context.held_up.lock().clone().map_or(Answer::Elsewhere(None), Answer::HeldUp)
+    let held_up = context.held_up.lock().clone();
+    held_up.or_else(|| context.hidden_trouble()).map_or(Answer::Elsewhere(None), Answer::HeldUp)
 }

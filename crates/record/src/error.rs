@@ -269,6 +269,9 @@ pub enum Error {
          folder `revoked` cannot be written ({0}); mend that disk, and revoke the token again"
     )]
     RevocationUnsaved(String),
+    /// As [`Self::Unavailable`], with what this node has seen of the cause. It never travels between nodes.
+    #[error("the cluster has no quorum; {0}; try again, with the same idempotency key")]
+    NoQuorum(String),
 }
 
 /// The kind of a refusal whose reason can pass. It lasts under its request's idempotency key.
@@ -336,7 +339,9 @@ impl Error {
     /// The public error code.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Unavailable | Self::VotersAwaited(_) | Self::LogKept { .. } => "unavailable",
+            Self::Unavailable | Self::NoQuorum(_) | Self::VotersAwaited(_) | Self::LogKept { .. } => {
+                "unavailable"
+            }
             Self::Unfounded | Self::NoBackup(_) | Self::DisksFull | Self::NoRoomForLedger => "unavailable",
             Self::QueueFull { .. } | Self::QueueShareFull { .. } | Self::TooFewCopies => "unavailable",
             Self::Bulky { .. } | Self::Refused { .. } | Self::LongerLog(_) | Self::UploadReplaced => {
@@ -373,6 +378,7 @@ impl Error {
                 | Self::TooFewLogs
                 | Self::Refused { .. }
                 | Self::NoRoomForLedger
+                | Self::NoQuorum(_)
         )
     }
 

@@ -5,14 +5,16 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::Precondition;
+use openraft::{ChangeMembers, EntryPayload, Membership};
 use record::placement::{Candidate, Ring, ZONES_TO_SPARE_ONE};
 use record::{Member, MemberId, Zone};
 use tokio::time::{sleep, timeout};
 
 use super::Office;
 use crate::pace::FEW_MEMBERS;
+use crate::survey::proxy;
 use crate::wire::Service;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
@@ -166,6 +168,10 @@ impl Office {
                     *standing = Standing::Leaving;
                 }
             }
+            // Its folder must not get a second seat beside that one.
+            nodes.extend(
+                present.iter().filter(|&&it| self.has_a_proxy(it)).map(|&it| (it, Standing::Leaving)),
+            );
             let mut wanted = self.choose(present, &nodes);
             if membership.get_joint_config().len() > 1 {
                 wanted.clone_from(present);
@@ -202,12 +208,27 @@ impl Office {
             if ready
                 && self.would_answer(&wanted, needed_for_a_change(present, &wanted)).await
                 && wanted.difference(present).all(|&it| self.stays(it))
+                && (wanted == *present || !wanted.iter().any(|&it| self.has_a_proxy(it)))
                 && self.void_receipt().await.is_some()
             {
-                let changed = self.voter.raft.change_membership(wanted.clone(), false).await;
-                tracing::info!(voters = ?wanted, done = changed.is_ok(), "changing the voters");
+                let changed = self.change_voters(&wanted).await;
+                tracing::info!(voters = ?wanted, done = changed.is_some(), "changing the voters");
             }
         }
+    }
+
+    /// Always by way of an entry that names both sets. Raft would leave that out where their majorities meet, as from two
+    /// voters to three. But the gate counts on a majority of the old set having heard of the new one.
+    async fn change_voters(&self, wanted: &BTreeSet<SocketAddr>) -> Option<()> {
+        let raft = &self.voter.raft;
+        let stored = raft.server_metrics().borrow_watched().membership_config.clone();
+        if let [present] = &stored.membership().get_joint_config()[..] {
+            let nodes = stored.membership().nodes().map(|(&node, ())| node);
+            let both = Membership::new_with_defaults(vec![present.clone(), wanted.clone()], nodes);
+            let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+            raft.append_membership(both, EntryPayload::Blank, [is_unchanged]).await.ok()?;
+        }
+        raft.change_membership(wanted.clone(), false).await.ok().map(drop)
     }
 
     /// Hands the lead on while this node's disk hangs, if the sound voters can do without it. They commit all the same,
@@ -289,6 +310,10 @@ impl Office {
     pub(super) fn may_get_a_vote(&self, member: MemberId) -> bool {
         let address = self.voter.record.state().member(member).map(|member| member.peer.address);
         address.is_some_and(|address| self.voter.record.membership().nodes().any(|(&it, ())| it == address))
+    }
+
+    fn has_a_proxy(&self, seat: SocketAddr) -> bool {
+        proxy::of(&self.context, &self.voter.store, seat).is_some()
     }
 
     fn stays(&self, node: SocketAddr) -> bool {

@@ -181,7 +181,11 @@ impl Router {
         let heard = heard.filter(|(_, when)| when.elapsed() < self.context.config.failure_timeout * 2);
         match own.or(heard.map(|(why, _)| why)).unwrap_or(Error::Unavailable) {
             // A file that cannot be written passes for an empty one at the gate.
-            why @ (Error::Unavailable | Error::TooFewLogs) => full_disk.unwrap_or(why),
+            why @ Error::TooFewLogs => full_disk.unwrap_or(why),
+            Error::Unavailable => full_disk.unwrap_or_else(|| self.context.explain_outage(None)),
+            Error::Refused { node, why } => {
+                full_disk.unwrap_or_else(|| self.context.explain_outage(Some((node, why))))
+            }
             why => why,
         }
     }

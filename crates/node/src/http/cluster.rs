@@ -26,11 +26,12 @@ pub(super) const VOTERS_TO_SPARE_ONE: usize = 3;
 #[utoipa::path(get, path = "/v1/ready", tag = "cluster", security(()), responses((status = OK, body = Ready)))]
 pub async fn ready(app: App) -> Reply<Ready> {
     let not_ready = || match app.ledger.outage() {
-        ledger::Error::Unavailable if app.ledger.is_taking_its_seat() => {
-            Error::new(Code::Unavailable, "this node is waiting for a quorum to bring its ledger up to date")
-        }
-        ledger::Error::Unavailable => {
-            Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet")
+        ledger::Error::NoQuorum(cause) if app.ledger.is_taking_its_seat() => Error::new(
+            Code::Unavailable,
+            format!("this node is waiting for a quorum to bring its ledger up to date; {cause}"),
+        ),
+        ledger::Error::NoQuorum(cause) => {
+            Error::new(Code::Unavailable, format!("this node is not in a cluster with a quorum yet; {cause}"))
         }
         explained => explained.into(),
     };

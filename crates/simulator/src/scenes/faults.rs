@@ -20,7 +20,7 @@ pub fn random_faults(world: &mut World) {
             match old.take_if(|_| rand::random_ratio(1, 5)) {
                 Some(old) => {
                     if rand::random_ratio(1, 4) {
-                        world.readdress_at_any_time(victim)
+                        world.readdress(victim)
                     } else {
                         spoil(world, victim, &old)
                     }
@@ -125,6 +125,73 @@ pub fn two_voters_and_a_wipe(world: &mut World) {
         world.restart(&[sound]);
     }
     jostle(world);
+}
+
+/// One of three loses its seat, and one of the other two moves. That may be amid the loss of the seat, or amid its return.
+pub fn one_of_two_moves(world: &mut World) {
+    world.found(3);
+    let [absent, mover, other] = shuffled(&world.members)[..] else { unreachable!() };
+    world.kill(&[absent]);
+    match random_range(0..4) {
+        0 => {
+            world.slow_down_syncs(any(&[mover, other]), 300);
+            world.until_the_voters_change(any(&[mover, other]));
+        }
+        1 => {
+            world.pass(SEAT_LOST);
+            world.slow_down_syncs(any(&[mover, other]), 300);
+            world.start(&[absent]);
+            world.until_the_voters_change(any(&[mover, other]));
+        }
+        _ => {
+            world.pass(SEAT_LOST);
+            if random() {
+                // If it leads, it then has entries that the other lacks.
+                world.cut(&[mover], &[other]);
+                world.linger(500);
+            }
+            world.readdress(mover);
+            world.restart(&[mover, other][..random_range(1..=2)]);
+            if random() {
+                return world.expect_work(&[mover, other]);
+            }
+            return jostle(world);
+        }
+    }
+    world.linger(400);
+    world.readdress(mover);
+    jostle(world);
+}
+
+/// A third voter returns, and one of the two dies before it hears of that. The other then gets a disk from before it.
+pub fn unheard_return(world: &mut World) {
+    world.snapshot_every = 8192;
+    world.found(3);
+    let [leader, follower, absent] = world.voters()[..] else { unreachable!() };
+    world.kill(&[absent]);
+    world.pass(SEAT_LOST);
+    let old = world.copy_file(leader);
+    world.slow_down(follower, 100);
+    world.start(&[absent]);
+    world.until_the_voters_change(leader);
+    world.kill(&[follower]);
+    world.pass(random_range(2000..5000));
+    world.kill(&[leader, absent]);
+    world.mend_the_network();
+    world.roll_back(leader, &old, random());
+    world.start(&[leader, follower]);
+    world.pass(random_range(6000..15_000));
+}
+
+/// Among four nodes a voter moves, and is back before its old address is missed. All stop amid the change that follows.
+pub fn moved_voter_counts_twice(world: &mut World) {
+    world.found(4);
+    let voters = world.voters();
+    world.readdress(voters[1]);
+    world.start(&voters[1..2]);
+    world.until_the_voters_change(voters[0]);
+    world.linger(100);
+    world.kill(&world.running());
 }
 
 /// Nobody can call one voter. The others must work meanwhile, also after one of them restarts.

@@ -15,7 +15,7 @@ macro_rules! scenes {
     ($($module:ident::$scene:ident,)*) => { [$((stringify!($scene), $module::$scene)),*] };
 }
 
-const SCENES: [Scene; 26] = scenes![
+const SCENES: [Scene; 29] = scenes![
     faults::random_faults,
     faults::random_faults,
     faults::random_faults,
@@ -24,6 +24,9 @@ const SCENES: [Scene; 26] = scenes![
     faults::stale_disk,
     faults::two_bad_disks,
     faults::two_voters_and_a_wipe,
+    faults::one_of_two_moves,
+    faults::unheard_return,
+    faults::moved_voter_counts_twice,
     faults::closed_port,
     faults::move_during_a_stop,
     faults::lost_minority,
