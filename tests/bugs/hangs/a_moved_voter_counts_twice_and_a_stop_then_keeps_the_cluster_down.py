@@ -14,6 +14,7 @@ It breaks P40: "all stop, and one voter of three or more returns with its folder
 on by itself". A right program counts a disk once when it chooses voters.
 """
 
+import re
 import time
 
 import _storage_nodes
@@ -23,7 +24,8 @@ from _storage_nodes import patiently
 from samples import POINT, sites
 from verdict import needs, verdict
 
-CHANGE = "start to commit joint config"
+# The first is an earlier release's.
+CHANGE = re.compile("start to commit joint config|beginning a change of voters")
 
 
 def scene(stops_amid_the_change):
@@ -38,14 +40,14 @@ def scene(stops_amid_the_change):
         nodes.evaluate(fit, POINT)
         (leader,), (moved, other) = nodes.having("leader"), nodes.having("voter")
         lag.write_text("60")
-        before = nodes.log(leader).read_text().count(CHANGE)
+        before = len(CHANGE.findall(nodes.log(leader).read_text()))
         nodes.network.cut([moved], [leader, other, 3, 4])
         nodes.network.cut([leader, other, 3, 4], [moved])
         nodes.kill(moved)
         nodes.data(moved).rename(nodes.data(4))
         nodes.start(4)
         deadline = time.monotonic() + 20
-        while nodes.log(leader).read_text().count(CHANGE) == before:
+        while len(CHANGE.findall(nodes.log(leader).read_text())) == before:
             assert time.monotonic() < deadline, "the voters never changed"
             time.sleep(0.002)
         time.sleep(0.03 if stops_amid_the_change else 10)
@@ -55,7 +57,7 @@ def scene(stops_amid_the_change):
         nodes.start(*running)
         state = nodes.state(fit, other, 45)
         if state != "saved":
-            print([line for line in nodes.log(leader).read_text().splitlines() if CHANGE in line][-1].split(CHANGE)[1])
+            print([line for line in nodes.log(leader).read_text().splitlines() if CHANGE.search(line)][-1])
             for node in running:
                 print(
                     nodes.addresses[node], patiently(lambda node=node: nodes.request("GET", "/v1/ready", node=node), 0)

@@ -226,6 +226,7 @@ impl Office {
             let nodes = stored.membership().nodes().map(|(&node, ())| node);
             let both = Membership::new_with_defaults(vec![present.clone(), wanted.clone()], nodes);
             let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *stored.log_id() };
+            tracing::info!(voters = ?wanted, "beginning a change of voters");
             raft.append_membership(both, EntryPayload::Blank, [is_unchanged]).await.ok()?;
         }
         raft.change_membership(wanted.clone(), false).await.ok().map(drop)

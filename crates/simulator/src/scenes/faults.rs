@@ -187,11 +187,15 @@ pub fn unheard_return(world: &mut World) {
 pub fn moved_voter_counts_twice(world: &mut World) {
     world.found(4);
     let voters = world.voters();
+    world.members.clone().into_iter().for_each(|node| world.slow_down_syncs(node, any(&[60, 200])));
     world.readdress(voters[1]);
     world.start(&voters[1..2]);
     world.until_the_voters_change(voters[0]);
-    world.linger(100);
-    world.kill(&world.running());
+    // The moved node saves the news of its vote, before any disk has the end of the change.
+    world.until_it_has_a_vote(voters[1]);
+    world.kill(&world.members_but(&voters[1..2]));
+    world.linger(1000);
+    world.kill(&voters[1..2]);
 }
 
 /// Nobody can call one voter. The others must work meanwhile, also after one of them restarts.

@@ -167,6 +167,12 @@ impl World {
         self.until("the voters changed", |world| logged(world) != before);
     }
 
+    pub fn until_it_has_a_vote(&mut self, node: Node) {
+        self.until("a node had a vote", |world| {
+            world.machines[node].ledger().is_some_and(Ledger::has_a_vote)
+        });
+    }
+
     fn ip(&self, node: Node) -> IpAddr {
         self.machines[node].address.ip()
     }
