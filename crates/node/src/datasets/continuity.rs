@@ -90,16 +90,19 @@ impl Datasets {
     ) -> bool {
         let sign = findings.sign(history, fates);
         if self.ledger.is_alone() {
-            return sign != Sign::Unbroken;
+            return !matches!(sign, Sign::Unbroken | Sign::Untold { .. });
         }
         let note = findings.note.as_ref().filter(|it| it.name == history.name() && it.mark.is_some());
         let (mark, present) = (note.and_then(|it| it.mark), fates.standing.map(|it| it.mark));
         let (own, has_voted) = (self.guarantee.statement(), self.guarantee.voters_at_start.is_some());
         let inquire = || async move {
             let is_suspect = own.is_suspect && (has_voted || self.is_a_guarantor());
+            if matches!(sign, Sign::Untold { .. }) && !is_suspect {
+                self.hear_of_breaks().await;
+            }
             let since = match sign {
                 _ if is_suspect => self.ask_half(mark.unwrap_or(u64::MAX)).await,
-                Sign::Unbroken => {
+                Sign::Unbroken | Sign::Untold { .. } => {
                     own.unbroken_since.or(note.filter(|_| has_voted).map(|it| it.unbroken_since))
                 }
                 Sign::Copied { .. } => self.ask_all().await,
@@ -118,6 +121,7 @@ impl Datasets {
             Sign::Copied { mark } => {
                 since.is_none_or(|it| mark < it.max(self.guarantee.statement().broken_at))
             }
+            Sign::Untold { mark } => mark < self.guarantee.statement().broken_at,
             Sign::Broken => true,
         }
     }
@@ -164,6 +168,22 @@ impl Datasets {
         let marks = Vec::from_iter(heard.iter().filter_map(|it| it.unbroken_since));
         let is_settled = 2 * marks.len() >= heard.len() && !heard.iter().any(|it| it.is_suspect);
         marks.into_iter().min().filter(|_| is_settled)
+    }
+
+    /// Waits until half the voters have answered, and are no suspects. If a majority has gone back, one of those knows of the break.
+    async fn hear_of_breaks(&self) {
+        let voters = self.ledger.voters();
+        let until_settled = |&voter: &SocketAddr| async move {
+            loop {
+                let statement = self.hear(voter).await.inspect(|it| self.guarantee.add_break(it.broken_at));
+                if statement.is_some_and(|it| !it.is_suspect) {
+                    return;
+                }
+                sleep(PAUSE).await;
+            }
+        };
+        let settled = FuturesUnordered::from_iter(voters.iter().map(until_settled));
+        _ = timeout(PATIENCE, settled.take(voters.len().div_ceil(2)).count()).await;
     }
 
     /// Keeps asking the voters, and returns the latest statement of each. That of a silent one is empty.

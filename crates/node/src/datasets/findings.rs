@@ -15,6 +15,10 @@ pub(super) enum Sign {
     Copied {
         mark: u64,
     },
+    /// An earlier release's note cannot tell whether it is a copy. It stands unless the voters have seen a break since.
+    Untold {
+        mark: u64,
+    },
     Broken,
 }
 
@@ -63,6 +67,7 @@ impl Findings {
             (Some(Provenance::CopiedWithItsFolder), Some(mark)) => Sign::Copied { mark },
             // The note is an earlier release's or a restore's, and older than all that the guarantors know.
             _ if fates.is_from_a_copy => Sign::Broken,
+            (Some(Provenance::Unknown), mark) => Sign::Untold { mark: mark.unwrap_or(0) },
             _ => Sign::Unbroken,
         }
     }
