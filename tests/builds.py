@@ -1,7 +1,15 @@
-"""An upgrade without a second release: a copy of the program that takes itself for another build."""
+"""Programs to upgrade from or to: an earlier release's, or a copy of this one that takes itself for another build."""
 
+import os
 import re
 from pathlib import Path
+
+
+def earlier_release(commit: str) -> str | None:
+    """The file `cholla-COMMIT`, in the folder $CHOLLA_EARLIER_BIN or where `scripts/build-release` puts it."""
+    folders = [os.environ.get("CHOLLA_EARLIER_BIN"), Path(__file__).parents[1] / "target/tested"]
+    programs = (Path(folder) / f"cholla-{commit}" for folder in folders if folder)
+    return next((str(program) for program in programs if program.is_file()), None)
 
 
 def another_build(binary: str, log: Path, folder: Path) -> str:

@@ -8,7 +8,7 @@ from contextlib import suppress
 from functools import partial
 
 import pytest
-from builds import another_build
+from builds import another_build, earlier_release
 from cluster import BINARY, Cluster, Refused, cholla, members, refusal, wait_until
 from samples import POINT, sites
 
@@ -88,10 +88,10 @@ def visited_twice(count: int) -> str:
     return f"{header},kind\n" + "".join(f"{row},{nth % 2}\n" for nth, row in enumerate(rows)) * 2
 
 
-@pytest.mark.skipif("CHOLLA_EARLIER_BIN" not in os.environ, reason="needs a release of format 22 in CHOLLA_EARLIER_BIN")
+@pytest.mark.skipif(not earlier_release("49cfcac6"), reason="needs format 22: run scripts/build-release 49cfcac6")
 def test_a_new_model_waits_until_every_member_can_read_it(tmp_path):
     cluster = Cluster(NODES, tmp_path)
-    cluster.command[0] = os.environ["CHOLLA_EARLIER_BIN"]
+    cluster.command[0] = earlier_release("49cfcac6")
     with cluster:
         dataset = cluster.upload(sites(200))
         fit, point = cluster.new_fit(dataset), POINT | {"scale_x": 0.5}

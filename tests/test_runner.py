@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from runner import jobs, report, scheduler
+from runner import jobs, plugin, report, scheduler
 from runner.demands import Demand
 from runner.scheduler import Job
 
@@ -36,6 +36,15 @@ def test_only_a_job_that_succeeds_has_followers(tmp_path):
     assert {it.job.name: it.status for it in outcomes} == {"good": 0, "bad": 3, "next": -9}
 
 
+@pytest.mark.parametrize("is_built_first", [False, True])
+def test_a_test_of_upgrades_starts_once_and_only_after_the_earlier_release_is_built(tmp_path, is_built_first):
+    earlier = jobs.EarlierRelease()
+    listing = f"{plugin.LISTED}plain.py\n{plugin.LISTED_FOR_UPGRADES}upgrade.py\n"
+    steps = [jobs.collect_pytests([], tmp_path, earlier), earlier.build()][:: -1 if is_built_first else 1]
+    started = [[job.name for job in step.followers(listing)] for step in steps]
+    assert started == ([[], ["plain.py", "upgrade.py"]] if is_built_first else [["plain.py"], ["upgrade.py"]])
+
+
 @pytest.mark.parametrize(
     ("output", "status", "counts"),
     [
@@ -55,5 +64,6 @@ def test_each_test_of_a_divided_file_is_in_one_job(tmp_path):
         return listing, sorted(line for line in listing.splitlines() if line.startswith("tests/"))
 
     listing, whole = collected([sys.executable, "-m", "pytest", "-q", "--list-jobs", "tests/test_links.py"])
-    parts = [collected(job.command)[1] for job in jobs.collect_pytests([], tmp_path).followers(listing)]
+    followers = jobs.collect_pytests([], tmp_path, jobs.EarlierRelease()).followers(listing)
+    parts = [collected(job.command)[1] for job in followers]
     assert len(parts) > 1 and sorted(sum(parts, [])) == whole

@@ -33,6 +33,8 @@ def cases():
 def marked(case):
     strict = open_cases().get(case)
     marks = [] if strict is None else [pytest.mark.xfail(raises=BugShown, strict=strict, reason="a known issue")]
+    if "earlier(" in (HERE / f"{case}.py").read_text():
+        marks.append(pytest.mark.earlier_release)
     return pytest.param(case, marks=marks)
 
 

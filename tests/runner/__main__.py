@@ -29,17 +29,19 @@ def parse() -> tuple[argparse.Namespace, list[str]]:
 
 
 def first_jobs(options: argparse.Namespace, for_pytest: list[str], scratch: Path) -> list[scheduler.Job]:
-    parts = options.only or PARTS
+    parts, earlier = options.only or PARTS, jobs.EarlierRelease()
     # Rust's tests are built after the program, since Cargo builds one thing at a time in a profile's folder.
     later = {
         "rust": jobs.build_rust_tests(options.profile, threads=max(1, min(8, int(options.cores)))),
-        "pytest": jobs.collect_pytests(for_pytest, scratch),
+        "pytest": jobs.collect_pytests(for_pytest, scratch, earlier),
     }
     first = [jobs.lints()] if "lints" in parts else []
     if "simulator" in parts:
         first.append(jobs.build_simulator())
     if then := [job for part, job in later.items() if part in parts]:
         first.append(jobs.build_program(options.profile, then))
+    if "pytest" in parts:
+        first.append(earlier.build())
     return first
 
 

@@ -7,13 +7,15 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from .plugin import LISTED
+from .plugin import LISTED, LISTED_FOR_UPGRADES
 from .scheduler import Job
 
 ROOT = Path(__file__).resolve().parents[2]
 # A copy, because the test of the wheel builds in `target/release` while other tests start nodes.
 PROGRAM = ROOT / "target/tested/cholla"
 SIMULATOR = ROOT / "target/simulated/simulator/simulator"
+# The release from which the tests upgrade.
+EARLIER = "5f7bdd7f"
 SEEDS, SEEDS_IN_A_JOB = 580, 58
 
 
@@ -49,13 +51,39 @@ def build_simulator() -> Job:
     return Job("build the simulator", ["scripts/simulate", "--build"], ROOT, followers)
 
 
-def collect_pytests(arguments: list[str], scratch: Path) -> Job:
+class EarlierRelease:
+    """Holds back the tests that need its program, until that is built."""
+
+    def __init__(self) -> None:
+        self.is_built = False
+        self.waiting: list[Job] = []
+
+    def build(self) -> Job:
+        def followers(_output: str) -> list[Job]:
+            self.is_built = True
+            return self.waiting
+
+        command = ["env", "CARGO_BUILD_JOBS=8", "scripts/build-release", EARLIER]
+        return Job("build the earlier release", command, ROOT, followers)
+
+    def admit(self, jobs: list[Job]) -> list[Job]:
+        """Returns those that can start now."""
+        if self.is_built:
+            return jobs
+        self.waiting += jobs
+        return []
+
+
+def collect_pytests(arguments: list[str], scratch: Path, earlier: EarlierRelease) -> Job:
     pytest = [sys.executable, "-m", "pytest", "-q", "-rfEsx", "--durations=0", "--durations-min=5", *arguments]
 
-    def followers(listing: str) -> Iterator[Job]:
-        for name in (line.removeprefix(LISTED) for line in listing.splitlines() if line.startswith(LISTED)):
+    def listed(listing: str, prefix: str) -> Iterator[Job]:
+        for name in (line.removeprefix(prefix) for line in listing.splitlines() if line.startswith(prefix)):
             own = [name.split("::")[0], f"--job={name}", f"--basetemp={tempfile.mkdtemp(dir=scratch)}"]
             yield Job(name, [*pytest, *own], ROOT)
+
+    def followers(listing: str) -> list[Job]:
+        return [*listed(listing, LISTED), *earlier.admit(list(listed(listing, LISTED_FOR_UPGRADES)))]
 
     return Job("collect pytest's tests", [*pytest, "tests", "--collect-only", "--list-jobs"], ROOT, followers)
 

@@ -7,6 +7,7 @@ import pytest
 from . import demands
 
 LISTED = "job: "
+LISTED_FOR_UPGRADES = "job that needs the earlier release: "
 
 
 def job_of(item: pytest.Item, declared: Container[str]) -> str:
@@ -26,6 +27,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
     declared = demands.read()
     if config.getoption("--list-jobs"):
-        print("".join(f"\n{LISTED}{name}" for name in sorted({job_of(item, declared) for item in items})))
+        upgrades = {job_of(item, declared) for item in items if item.get_closest_marker("earlier_release")}
+        for name in sorted({job_of(item, declared) for item in items}):
+            print(f"\n{LISTED_FOR_UPGRADES if name in upgrades else LISTED}{name}", end="")
+        print()
     elif name := config.getoption("--job"):
         items[:] = [item for item in items if job_of(item, declared) == name]

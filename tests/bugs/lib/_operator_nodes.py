@@ -14,22 +14,17 @@ import time
 import uuid
 from pathlib import Path
 
+from builds import earlier_release
 from cluster import BINARY, Refused, wait_until
 from ports import free_ports
 
 
 def earlier(commit="2bd36ceb"):
-    """An earlier release's program. $CHOLLA_EARLIER_BIN names it, or several with colons between them, or their folder.
-
-    A file `cholla-COMMIT` beside one of those, or beside today's program, comes first.
-    """
-    named = [Path(it) for it in os.environ.get("CHOLLA_EARLIER_BIN", "").split(os.pathsep) if it]
-    folders = [it if it.is_dir() else it.parent for it in [*named, Path(BINARY)]]
-    found = [it for it in named if commit in it.name] + [folder / f"cholla-{commit}" for folder in folders] + named[:1]
-    if not (found := [it for it in found if it.is_file()]):
-        print(f"needs the program of {commit} in $CHOLLA_EARLIER_BIN", flush=True)
+    """An earlier release's program. Without it the case is skipped."""
+    if not (program := earlier_release(commit)):
+        print(f"needs the program of {commit}: run scripts/build-release {commit}", flush=True)
         sys.exit(77)
-    return str(found[0])
+    return program
 
 
 def ask(url, token, method, path, body=None, key=None, timeout=30):

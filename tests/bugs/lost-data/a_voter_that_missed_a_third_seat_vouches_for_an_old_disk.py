@@ -4,6 +4,7 @@ themselves for the only voters, and deny what was saved since.
 
 It takes one bad disk, which the cluster must outlive. A right program waits for the third."""
 
+import re
 import shutil
 import time
 
@@ -14,10 +15,13 @@ from cluster import wait_until
 from samples import sites
 from verdict import needs, verdict
 
+FRESH_ENTRY = "(?s)AddNodes.*ClientWrite"
+LOG = "info,openraft::core::raft_core=debug"
+
 with Nodes(3, seeds=3) as nodes:
     needs("gcc")
     (variables, lag), usual = slow_syncs(nodes.directory), nodes.environment
-    nodes.environment = lambda node: usual(node) | variables | {"SYNC_LAG_FILE": f"{lag}.{node}", "CHOLLA_LOG": "info"}
+    nodes.environment = lambda node: usual(node) | variables | {"SYNC_LAG_FILE": f"{lag}.{node}", "CHOLLA_LOG": LOG}
     nodes.found()
     nodes.kill(2)
     wait_until(lambda: nodes.seats() == 2, "the loss of a seat", 120)
@@ -25,19 +29,13 @@ with Nodes(3, seeds=3) as nodes:
     leader = next(nodes.urls.index(it["url"]) for it in members if it["role"] == "leader")
     follower, old = 1 - leader, snapshot(nodes, [leader])[leader]
 
-    # The leader sends all three a fresh entry, and changes the voters once the slowest has it.
-    lag.with_suffix(".2").write_text("700")
+    # The leader sends all three a fresh entry, and changes the voters once its own slow disk has that too.
+    lag.with_suffix(f".{leader}").write_text("600")
     nodes.start(2)
-    wait_until(lambda: "AddNodes" in nodes.log(leader).read_text(), "the third to be taught", 120)
-    time.sleep(0.3)
-    ledger = nodes.data(follower) / "ledger.redb"
-    written = ledger.stat().st_mtime_ns
-    deadline = time.monotonic() + 10
-    while ledger.stat().st_mtime_ns == written and time.monotonic() < deadline:
-        time.sleep(0.01)
-    time.sleep(0.2)
+    wait_until(lambda: re.search(FRESH_ENTRY, nodes.log(leader).read_text()), "the third to be taught", 120)
+    time.sleep(0.25)
     nodes.kill(follower)
-    lag.with_suffix(".2").unlink()
+    lag.with_suffix(f".{leader}").unlink()
     dataset = patiently(lambda: nodes.request("POST", "/v1/datasets", sites(30), node=leader, timeout=30), 15)
     if not isinstance(dataset, dict):
         verdict(False, "nothing is saved until the follower has heard of the third seat")
@@ -46,5 +44,5 @@ with Nodes(3, seeds=3) as nodes:
     nodes.wipe(leader)
     shutil.copytree(old, nodes.data(leader))
     nodes.start(leader, follower)
-    answer = patiently(lambda: nodes.request("GET", f"/v1/datasets/{dataset['id']}", node=follower), 15)
+    answer = patiently(lambda: nodes.request("GET", f"/v1/datasets/{dataset['id']}/content", node=follower), 15)
 verdict(getattr(answer, "code", "") == "not_found", f"of an acknowledged dataset the two say: {answer}")
