@@ -26,8 +26,6 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A node that had left, and returns at a lost node's address, takes that one off the list | reading |
 | If a fit's points get cheaper while it tries half its width, the narrower gang wins. The fit then tries no wider one under that leader | [reading](runs/review-of-admission-and-resident-state.md) |
 | A record's new home waits 10 s for each page that only a distant member has, while a near one is in the run but cannot be reached | reading |
-| A new voter that cannot read a recovery's snapshot holds the cluster up, and both say only "no quorum" | [seen](runs/review-of-history-and-advice.md) |
-| A recovery by format 22 that names a voter of 2bd36ceb, against the manual, has no quorum until that voter is upgraded, and nothing names the cause. Nothing is lost | [seen in three runs of three](runs/review-of-the-simulator.md) |
 | Two points with no nugget, on rings of 33,000 and 38,000 sites, gave way to the whole factor. With 2bd36ceb the same points took as many attempts | [seen](runs/review-of-the-numerics.md) |
 | A living node was counted as lost; a leader fell silent; and one wiped node changed a fit's last digits | [each seen once, and never explained](runs/half-broken-runs.md#old-sightings-tried-again) |
 | A node was [1% over its `--memory`](runs/separate-machines.md#one-machine); work [waited 66 s](runs/separate-machines.md#a-thousand-machines) after a leader's loss on 1,000 machines; and an analyst had [no answer for a minute](bugs/unanswered-analyst.md) on 512 | each seen once in an earlier release, and never explained |

@@ -27,6 +27,8 @@ Seeds 4005342, 4011622, 4016801 and 4017563 moved a voter after the third node h
 It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
 Only the scene of random faults has this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.
 
+Since then [such a voter can move](one-of-two-voters-moves.md), and the exception is gone.
+
 ## One folder counted twice
 
 Seed 6018800 failed at ed0e8cf2, and the independent testing of storage traced it. Four nodes ran, and a voter's folder came back at a new address before the old one was evicted. The leader counted five nodes, and gave both addresses a vote.
@@ -34,4 +36,7 @@ If all stopped amid that change, the gate needed the old address, for which the 
 
 A change from three voters to five now waits, as one among three does, until every voter of the new set has taken a fresh entry. To count by the disks' ids was the other option. It fails once the old address has been evicted, and it would deny a vote to a copied folder.
 
-**Test.** `hangs/a_moved_voter_counts_twice_and_a_stop_then_keeps_the_cluster_down`.
+The scene `moved_voter_counts_twice` stops all nodes just as the moved one hears of its vote. It failed in 5 of 20 seeds even with that fix: the folder stopped speaking for its old seat, though the log still ended with both sets.
+It now speaks for that seat until the two addresses share a set, or the old one has none. The gate weighs each set by itself, so no disk counts twice.
+
+**Tests.** That scene, and `hangs/a_moved_voter_counts_twice_and_a_stop_then_keeps_the_cluster_down`.

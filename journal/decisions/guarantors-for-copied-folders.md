@@ -39,6 +39,6 @@ The wrong guess was that inodes could go altogether. Without them, a folder that
 - A voter that can write no note is a guarantor only by what it learns from the others. So if most are such, a node that is copied during a stop sets its files aside. Voters without files have none in the stop in which they are upgraded from format 24 or before.
 
 **Beside earlier releases.** The ledger is unchanged. The note has three more lines, which format 24 passes over, and one without them counts as unbroken from the start. A voter of format 24 cannot be asked, so the leader's word stands for it.
-That word also still decides on a note that has no inode (format 23) or no mark (a restore's).
+That word also still decides on a note that has no mark (a restore's), or no inode (format 23) and [no break after it](../bugs/a-break-and-an-older-note.md).
 
 **Tests.** The cases of the two bugs, and the simulator's `copied_folders`.
