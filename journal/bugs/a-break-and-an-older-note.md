@@ -6,6 +6,8 @@
 
 **Fix.** Such a note is held against the latest break too. A node that is no suspect first hears half the voters, of which one must be among any majority that went back.
 
+The same testing pointed out that a voter which was still starting passed for one of an earlier release amid an upgrade, so that the leader vouched for it. It is now asked for its format. No case shows that window of milliseconds.
+
 **Cost.** One round of questions at a folder's first start after format 23. A break that was declared in vain also sets aside the files of nodes that are upgraded in the next ten minutes.
 
 **Test.** `lost-data/cleared_folders_of_format_23_erase_a_table_though_the_voters_declare_a_break`.

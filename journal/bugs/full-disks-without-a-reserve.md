@@ -23,6 +23,9 @@ We filled disks of 32 MiB with 555d46dc, and upgraded it:
 | Erase a copy that two other nodes say they have | Without the ledger, a node knows neither which copies count nor in which zones they are. It would risk acknowledged files to spare the operator one step |
 | Erase `variances/` | It is empty unless large maps were made |
 
+We then listed what the case's disks hold: the ledger, the one table, and 8 KiB in the clock's file and the history's note. With those two removed, the ledger still could not be written, in three runs of three.
+So any room must come from the table. A quorum needs it on two of three disks, which would leave one copy of an acknowledged table. It cannot be compressed without room for the result either. The case stays open for that reason.
+
 ## A snapshot that does not fit
 
 Review noted that a voter does not wait for room before it takes a snapshot from the leader. We let a voter with a full disk fall 400 large predictions behind, far more than its reserve.

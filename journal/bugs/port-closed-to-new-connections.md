@@ -15,3 +15,12 @@ Sending calls on the heartbeats' connection was the other option. Long calls wou
 **Test.** The scene `closed_port`, and on real sockets `hangs/a_leader_that_takes_no_new_connections_stays_in_office`.
 
 Cost: one look into a map for each call to the leader. Requests through other nodes fail for 14 to 29 s before the lead moves.
+
+## Calls on the heartbeats' connection
+
+That wait was [seen under load](../runs/promises-with-steady-gangs.md), and by hanging up, sound members fell silent and were evicted. So the other option has replaced the first fix.
+After a dial for calls has failed, they go over the heartbeats' connection for two failure timeouts, and then the node dials again. The leader keeps its office. A new node reaches it through another voter, and it still makes way if most voters lose their connections.
+
+Cost: one request in eight seconds waits 1.5 s for the dial, and a long answer can delay a heartbeat meanwhile.
+
+**Test.** `hangs/a_leader_whose_port_has_closed_refuses_requests_for_a_while`.

@@ -52,7 +52,9 @@ impl From<Product> for api::Product {
 
 impl From<record::Error> for api::Error {
     fn from(error: record::Error) -> Self {
-        Self { is_outage: error.is_outage(), ..Self::new(Code::named(error.code()), error) }
+        // Accepted work waits for room on the voters' disks as it does for their quorum.
+        let is_outage = error.is_outage() || error == record::Error::DisksFull;
+        Self { is_outage, ..Self::new(Code::named(error.code()), error) }
     }
 }
 

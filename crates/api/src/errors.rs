@@ -18,7 +18,7 @@ pub struct Error {
     /// With `invalid_input`: whether a parameter is outside the values that this data allows, so that a search should back away.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub outside_domain: bool,
-    /// Whether no leader settled a call that this node made. It is neither sent nor saved.
+    /// Whether no leader settled a call that this node made, or all room is taken. It is neither sent nor saved.
     #[serde(skip)]
     pub is_outage: bool,
 }

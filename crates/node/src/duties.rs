@@ -508,7 +508,8 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
     if answer.prediction.is_some()
         && records::attempt(&run.attempt).is_some_and(|it| !it.request().predicts_little())
     {
-        apart.map = Some(persevere(node, run.run, |_| maps::store(node, run, answer.clone())).await?);
+        let store = |_| node.datasets.outlasting_full_disks(maps::store(node, run, answer.clone()));
+        apart.map = Some(persevere(node, run.run, store).await?);
     }
     Some((answer, apart))
 }

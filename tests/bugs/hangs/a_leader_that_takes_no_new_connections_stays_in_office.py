@@ -1,6 +1,6 @@
 """A firewall closes the leader's port to new connections, and spares those that exist.
 
-Heartbeats still reach it, but no request through another node does. It must hand the lead on.
+Heartbeats still reach it, but no request through another node does. A right program gets them there.
 """
 
 import re

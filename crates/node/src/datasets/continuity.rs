@@ -212,7 +212,7 @@ impl Datasets {
         let question = Compare { broken_at: self.guarantee.statement().broken_at };
         match calls::try_to_ask(&self.endpoint, voter, &question, PATIENCE).await {
             // Up to format 24 a voter is no guarantor, and the leader speaks for it. One that is still starting declines too.
-            Err(transport::Error::Declined) if self.ledger.overview().await.ok()?.build.is_none() => {
+            Err(transport::Error::Declined) if self.ledger.is_older_than(voter, 25).await => {
                 let is_suspect = self.ledger.fates(&[], None).await.ok()?.is_from_a_copy;
                 Some(Statement { unbroken_since: (!is_suspect).then_some(0), broken_at: 0, is_suspect })
             }

@@ -13,6 +13,7 @@ mod copies;
 mod disk;
 mod files;
 mod findings;
+mod full;
 mod guarantor;
 mod history;
 mod lengths;
