@@ -1,4 +1,4 @@
-"""The last release's own program is upgraded node by node, with a fault at each step. Nothing that was saved changes."""
+"""The last release's own program is upgraded node by node, with a fault at each step. Nothing saved changes."""
 
 import contextlib
 import itertools

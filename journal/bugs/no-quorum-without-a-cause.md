@@ -5,7 +5,7 @@ And a recovery that named a voter of an earlier release waited without a word, s
 
 **Cause.** A node kept no record of how its calls to the voters had ended.
 
-**Fix.** It keeps the last outcome for each voter (`ledger/src/outage.rs`), and its refusal lists them: a refused connection, silence, or a voter that does not take the log.
+**Fix.** It keeps the last outcome for each voter (`ledger/src/context/outage.rs`), and its refusal lists them: a refused connection, silence, or a voter that does not take the log.
 A voter passes on what others cannot see, such as its own failed disk, by a refusal that every release reads. If all voters answer, the refusal says that, and whether a leader does.
 
 Such a recovery still waits until that voter is upgraded. It has two voters or more so that all is saved twice, and the earlier release cannot keep the new log.

@@ -11,7 +11,7 @@ import urllib.request
 from . import workload
 from .load import HANG_SECONDS
 
-OF_PROCESSES = ["replace_by_readiness"]
+OF_PROCESSES = ["replace_by_readiness", "slow_disk"]
 OF_DISKS = ["fill_all_disks", "read_only_start", "dead_disk"]
 
 
@@ -56,6 +56,26 @@ class BadDisks:
             self.lab.disks[node].wipe()
             self.lab.start(node)
         self.await_return([node])
+
+    def slow_disk(self):
+        """One disk takes seconds for a sync. The leader dies meanwhile, so a quorum may need that disk."""
+        if not self.lab.slow_syncs:
+            print("SKIPPED: slow_disk, without gcc", flush=True)
+            return
+        node, milliseconds = self.victims()[0], self.rng.choice([600, 1200, 3000])
+        with self.fault("slow", [node], note=f"syncs of {milliseconds} ms"):
+            self.lab.sync_lag(node).write_text(str(milliseconds))
+            time.sleep(45)
+            if leader := [it for it in self.lab.voters()[:1] if it != node]:
+                self.bounce("kill", leader, lambda: self.await_leader(node))
+            self.lab.sync_lag(node).unlink()
+
+    def await_leader(self, slow):
+        deadline = time.monotonic() + 2 * HANG_SECONDS
+        while not self.lab.voters():
+            if time.monotonic() > deadline:
+                return self.complain(slow, "no leader takes office beside this node's slow disk")
+            time.sleep(0.5)
 
     def replace_by_readiness(self):
         """Each node in turn gets an empty disk, as soon as the last is ready."""

@@ -7,9 +7,10 @@ import signal
 import subprocess
 import time
 
+from .load import HANG_SECONDS
 from .upheavals import LASTING_SECONDS
 
-OF_LINKS = ["closed_port", "no_full_packets", "slow_voter", "cut_gangs"]
+OF_LINKS = ["closed_port", "no_full_packets", "slow_voter", "cut_gangs", "refused_link"]
 OF_PROCESSES = ["stalled_log"]
 
 
@@ -43,6 +44,21 @@ class HalfBroken:
         nodes = [node for node in self.victims() if node not in leader][: max(2, len(self.living) // 2)]
         with self.fault("cut_gangs", []), self.links_cut(list(itertools.combinations(nodes, 2))):
             time.sleep(LASTING_SECONDS)
+
+    def refused_link(self) -> None:
+        """A firewall rejects all that one node and the leader send each other. Both still reach the other voters."""
+        leader = (self.lab.voters() or self.living)[0]
+        node = next(it for it in self.victims() if it != leader)
+        with self.fault("refused_link", []), self.fault("links", [], note=f"refused {[leader, node]}"):
+            self.lab.network.reject(leader, node)
+            self.lab.network.reject(node, leader)
+            time.sleep(LASTING_SECONDS - 2 * HANG_SECONDS)
+            # A request that is refused breaks no other rule.
+            for _ in range(10):
+                if self.lab.call(node, "GET", "/v1/fits", HANG_SECONDS)[0] != 200:
+                    self.complain(node, "does not serve while its link to the leader is refused")
+                time.sleep(HANG_SECONDS / 5)
+            self.lab.network.heal()
 
     def stalled_log(self) -> None:
         """One node's standard error goes to a collector, which then stops reading while the pipe is full."""

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -11,6 +12,7 @@ from pathlib import Path
 
 import founding
 from builds import another_build
+from slow_syncs import slow_syncs
 
 from .disk import Disk
 
@@ -31,6 +33,7 @@ class Lab:
         self.founders = self.nodes[:1] if is_alone else self.nodes
         self.seeds, self.processes = self.founders[:3], {}
         self.disks = [Disk(self.folder / f"disk-{node}") for node in self.nodes]
+        self.slow_syncs = slow_syncs(self.folder)[0] if shutil.which("gcc") else {}
 
     def __enter__(self):
         for node in self.nodes:
@@ -55,13 +58,17 @@ class Lab:
     def log(self, node):
         return self.folder / f"node-{node}.log"
 
+    def sync_lag(self, node):
+        """While this file exists, each sync of the node takes as many milliseconds as it says."""
+        return self.folder / f"sync-lag-{node}"
+
     def start(self, node, stderr=None):
         command = [*self.network.enter(node), self.programs.get(node, self.binary), "node", "--data", self.disks[node].data]
         command += ["--listen", self.network.peers[node], "--http", self.network.http[node]]
         command += ["--zone", self.zones[node]] if self.zones[node] else []
         command += ["--seeds", ",".join(self.addresses(self.seeds)), "--threads", str(self.threads), "--memory", "2GiB"]
         command += self.flags
-        environment = os.environ | self.keys
+        environment = os.environ | self.keys | self.slow_syncs | {"SYNC_LAG_FILE": str(self.sync_lag(node))}
         with self.log(node).open("a") as log:
             self.processes[node] = subprocess.Popen(command, stdout=log, stderr=stderr or log, env=environment)
 

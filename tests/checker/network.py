@@ -70,9 +70,13 @@ class Bridged:
         for node in receivers:
             self.drop(node, "input", f"ip saddr {{ {sources} }}")
 
-    def drop(self, node, hook, rule):
+    def reject(self, sender, receiver):
+        """Answers what the sender sends to the receiver with resets."""
+        self.drop(receiver, "input", f"ip saddr {self.hosts[sender]} tcp flags & rst == 0", "reject with tcp reset")
+
+    def drop(self, node, hook, rule, verdict="drop"):
         """Drops the packets that match an nftables rule, at the node's `input` or `output`."""
-        self._nft(node, f"table ip cuts {{ chain {hook} {{ type filter hook {hook} priority 0; {rule} drop; }}; }}")
+        self._nft(node, f"table ip cuts {{ chain {hook} {{ type filter hook {hook} priority 0; {rule} {verdict}; }}; }}")
 
     def heal(self):
         for node in range(len(self.hosts)):

@@ -1,7 +1,7 @@
-"""A firewall closes the ports of all followers to new connections, and one of them is elected. Requests through the
-others are refused until they have hung up on it, and it evicts sound members meanwhile.
+"""A firewall closes a new leader's port to new connections. Requests through another node are refused for up to half
+a minute, though its heartbeats arrive.
 
-A right program sends them over the connections that exist."""
+A right program sends them over the connection that exists."""
 
 import time
 
@@ -18,8 +18,6 @@ def leaders():
 
 with Wired(3) as nodes:
     nodes.begin()
-    # By then each node has dialled each voter for its heartbeats.
-    time.sleep(25)
     (first,) = nodes.having("leader")
     living = [node for node in nodes.all if node != first]
     nodes.kill(first)

@@ -7,6 +7,7 @@ from ..history import SETTLE_SECONDS, STALL_SECONDS
 from ..load import HANG_SECONDS, MOST_PROBES
 
 LASTING = ("hung_disk", "full_disk", "crash_loop", "churn", "closed_port", "no_full_packets", "stalled_log", "cut_gangs")
+LASTING += ("refused_link",)
 
 
 def survives_losses(history):

@@ -11,8 +11,8 @@ use std::time::Instant;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::Context;
 use crate::Error;
-use crate::context::Context;
 
 const REFUSES: &str = "it refuses connections, so it is not running, or a firewall rejects its port";
 const SILENT: &str = "it does not answer, so it is down, stalled or cut off from this node";
