@@ -24,6 +24,7 @@ mod lost;
 mod marks;
 mod members;
 mod needs;
+mod news;
 mod numbering;
 mod parts;
 #[cfg(test)]
@@ -100,7 +101,8 @@ pub struct State {
     /// Those after the [`Self::history`]'s. Read them through [`Self::recorded`].
     #[serde(rename = "datasets")]
     newer_datasets: Vec<datasets::Recorded>,
-    files: BTreeMap<Digest, datasets::File>,
+    /// Shared with a snapshot that is being built, and with the copy that is being measured.
+    files: BTreeMap<Digest, Arc<datasets::File>>,
     condemnations: u64,
     /// Files of no dataset whose copies are being made, and the index at which that was last announced.
     expected_uploads: BTreeMap<Digest, u64>,
@@ -187,7 +189,13 @@ pub struct State {
     /// See [`Assignments::latest_condemned`].
     #[serde(default, skip_serializing_if = "is_default")]
     latest_condemned: Vec<Condemned>,
+    /// The log index of each of the latest sweeps, the latest first. It is kept from format 26.
+    #[serde(default, skip_serializing_if = "is_default")]
+    sweeps_ordered_at: Vec<u64>,
 
+    /// While one command deletes many datasets, the owners whose uploads are to be charged again at its end.
+    #[serde(skip)]
+    recharges: Option<BTreeSet<String>>,
     #[serde(skip)]
     changed: Vec<Topic>,
     #[serde(skip)]
@@ -339,7 +347,7 @@ impl State {
                 self.create_search(caller, dataset, spec, (bytes, most_bytes), operators_optimizers)
             }
             Order::LendFit { dataset, loan } => self.lend_fit(caller, dataset, loan),
-            Order::EndLoan(loan) => self.end_loan(caller, loan),
+            Order::EndLoan(loan) => self.recharging_once(|state| state.end_loan(caller, loan)),
             Order::CancelFit(fit) => self.cancel_fit(caller, fit),
             Order::DeleteFit(fit) => self.delete_fit(caller, fit),
             Order::Submit { fit, submission, queue_limit, queue_bytes } => {
@@ -356,6 +364,11 @@ impl State {
     /// Refuses a token that is not in force.
     pub fn check_token(&self, hash: &Digest) -> Result<(), Error> {
         self.tokens.authenticate(hash).map(drop).ok_or(Error::Revoked)
+    }
+
+    /// Whom a token stands for, while it is in force.
+    pub fn bearer_of(&self, hash: &Digest) -> Option<Caller> {
+        self.tokens.authenticate(hash)
     }
 
     /// Whether a token exists, and is not yet revoked for good.
