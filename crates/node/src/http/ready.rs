@@ -37,11 +37,12 @@ pub async fn ready(State(readiness): State<Arc<Readiness>>) -> Reply<Ready> {
 
 async fn check(node: Arc<Node>) -> Result<Ready, Error> {
     let not_ready = || match node.ledger.outage() {
-        ledger::Error::Unavailable if node.ledger.is_taking_its_seat() => {
-            Error::new(Code::Unavailable, "this node is waiting for a quorum to bring its ledger up to date")
-        }
-        ledger::Error::Unavailable => {
-            Error::new(Code::Unavailable, "this node is not in a cluster with a quorum yet")
+        ledger::Error::NoQuorum(cause) if node.ledger.is_taking_its_seat() => Error::new(
+            Code::Unavailable,
+            format!("this node is waiting for a quorum to bring its ledger up to date; {cause}"),
+        ),
+        ledger::Error::NoQuorum(cause) => {
+            Error::new(Code::Unavailable, format!("this node is not in a cluster with a quorum yet; {cause}"))
         }
         explained => explained.into(),
     };
