@@ -6,7 +6,9 @@ import numpy as np
 from _limits_common import POINT, field, nodes_of, outcome, upload
 from verdict import verdict
 
-# A batch may collect 64 parcels, and so many sites have 184.
+# A batch may regress on so many parcels, with a tile of each. The means take a second tile of those next to a target.
+NEAR, NEXT_TO_IT = 64, 16
+# So many sites have 184 parcels, of which each node has about 31.
 SITES, NODES, LENGTH = 376_000, 6, 24
 SHORT = POINT | {"range": 0.02}
 
@@ -22,11 +24,11 @@ def at(sites):
     return {"predict": dict(zip("xy", np.transpose(sites).tolist(), strict=True))}
 
 
-def judge(data, **query):
-    """Ends the case. It must be answered, and no node may collect as many tiles at once as there are parcels."""
+def judge(data, allowed, parameters=SHORT, **query):
+    """Ends the case. It must be answered, and no node may collect more than the `allowed` tiles of rows at once."""
     with nodes_of(NODES, 2048) as cluster:
         fit = cluster.new_fit(upload(cluster, data))
-        evaluation = cluster.evaluate(fit, SHORT, map_only=True, nodes=NODES, trace=True, **query)
+        evaluation = cluster.evaluate(fit, parameters, map_only=True, nodes=NODES, trace=True, **query)
         if evaluation["state"] != "saved":
             verdict(True, f"it ended as {outcome(evaluation)}")
         trace = cluster.request("GET", f"/v1/fits/{fit}/evaluations/{evaluation['seq']}/trace")
@@ -36,4 +38,4 @@ def judge(data, **query):
     parcels = sum(tile.startswith("the digest of the solutions") for tile in steps)
     # A collection also has a step for each parcel's digest, and one to finish.
     most = max(count for tile, count in steps.items() if "that a map predicts from" in tile) - parcels - 1
-    verdict(most >= parcels, f"a node collected {most} tiles of rows at once, from {parcels} parcels")
+    verdict(most > allowed, f"a node collected {most} tiles of rows at once, from {parcels} parcels")

@@ -9,6 +9,6 @@ parcel in and round the box that they span.
 A right program gives such sites a batch each.
 """
 
-from _limits_predictions import LENGTH, at, judge, strip
+from _limits_predictions import LENGTH, NEXT_TO_IT, at, judge, strip
 
-judge(strip(100_000), **at([(0.1, 0.1), (0.2, 0.9), (LENGTH - 0.1, 0.5)]))
+judge(strip(100_000), NEXT_TO_IT, **at([(0.1, 0.1), (0.2, 0.9), (LENGTH - 0.1, 0.5)]))

@@ -12,6 +12,7 @@ A right program answers from the nearest rows, and from samples of the rest.
 import itertools
 
 import numpy as np
-from _limits_predictions import LENGTH, at, judge, strip
+from _limits_predictions import LENGTH, NEAR, at, judge, strip
 
-judge(strip(), **at(list(itertools.product(np.linspace(0, LENGTH, 60), [0.5, 2, 6]))))
+# A round may have two batches' near parcels, and a node's share.
+judge(strip(), 2 * NEAR + 31, **at(list(itertools.product(np.linspace(0, LENGTH, 60), [0.5, 2, 6]))))

@@ -8,6 +8,6 @@ sites. Its batch copies those rows without asking for the memory.
 A right program collects only so many of the nearest, and reads them where they are.
 """
 
-from _limits_predictions import LENGTH, at, judge, strip
+from _limits_predictions import LENGTH, NEAR, NEXT_TO_IT, at, judge, strip
 
-judge(strip(200_000), **at([(1, 0.5), (LENGTH / 2, 6)]))
+judge(strip(200_000), NEAR + NEXT_TO_IT, **at([(1, 0.5), (LENGTH / 2, 6)]))

@@ -9,8 +9,9 @@ quarter of the diagonal of the widest frame near it.
 A right program collects only so many of the nearest.
 """
 
-from _limits_predictions import LENGTH, judge, strip
+from _limits_predictions import LENGTH, NEAR, judge, strip
 
 data = strip()
 data["x"][0], data["y"][0] = 6 * LENGTH, 0.5
-judge(data, leave_one_out=True)
+# A round may have two batches' near parcels, and a node's share.
+judge(data, 2 * NEAR + 31, leave_one_out=True)

@@ -39,6 +39,8 @@ const FEWEST_OFFERED: usize = 4;
 const VAST: usize = 4;
 /// The fewest candidates, however few tops a test asks for.
 const FEWEST_CANDIDATES: usize = 16;
+/// Where noise dominates, a batch may have up to this many times the usual candidates.
+const FOR_NOISE: usize = 4;
 /// The density of the sites round a batch is the median of so many parcels'.
 const FOR_DENSITY: usize = 9;
 /// A round of a vast dataset has at most this many batches.
@@ -132,8 +134,9 @@ impl<'a> Vicinity<'a> {
     fn candidates(&self) -> Vec<usize> {
         let usual = self.usual_diagonal();
         let across = 2.0 + 2.0 * 2_f64.sqrt() * self.reach(MARGIN * usual, usual) / usual;
-        let for_noise = if self.mapping.is_frugal { 0 } else { (across * across) as usize };
-        let count = usual_candidates(self.mapping).max(for_noise);
+        let fewest = usual_candidates(self.mapping);
+        let most = if self.mapping.is_frugal { fewest } else { FOR_NOISE * fewest };
+        let count = ((across * across) as usize).clamp(fewest, most);
         let left_out = self.mapping.new.is_none().then_some(self.batch);
         let others = self.largest_first().filter(|&parcel| Some(parcel) != left_out);
         left_out.into_iter().chain(others).take(count).collect()
