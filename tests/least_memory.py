@@ -25,6 +25,7 @@ MODELS = {
     "plain": ({}, {}),
     "smooth": ({"smoothness": 1.5}, {}),
     "noisy": ({"nugget": 4}, {}),
+    "smooth and noisy": ({"range": 0.5, "smoothness": 2.5, "nugget": 1}, {}),
     "known noise": ({}, {"noise": "noise"}),
     "replicates": ({}, {"replicate": "copy"}),
     "anisotropic": ({"ratio": 0.5, "angle": 30}, {"covariance": "anisotropic"}),
