@@ -45,6 +45,11 @@ pub trait Program: Send + Sync + Sized + 'static {
     /// The output of a run whose kernel has panicked. The node goes on with its other runs.
     fn panicked(message: String) -> Self::Output;
 
+    /// Runs a `task` of this run on a worker's thread, for a program that watches over those.
+    fn attend<T>(_run: u64, task: impl FnOnce() -> T) -> T {
+        task()
+    }
+
     /// The bytes of a tile in the form that a reader asked for. Nothing if `data` cannot give that form.
     fn encode(&self, tile: Tile<Self>, form: Form<Format<Self>>, data: &Data<Self>) -> Option<Bytes>;
 

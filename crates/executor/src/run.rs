@@ -103,7 +103,7 @@ impl<P: Program> Run<P> {
             self.gang = gang[..].into();
             self.places = gang.iter().enumerate().map(|(place, peer)| (peer.id, place)).collect();
             self.links = (0..gang.len()).map(|to| self.links.get(to).cloned().unwrap_or_default()).collect();
-            self.backlogs.0.resize(gang.len(), 0);
+            self.backlogs.0.resize(gang.len(), [0; 3]);
         }
         for handover in handovers.iter().skip(self.engine.ownership().version()) {
             self.engine.hand_over(handover);

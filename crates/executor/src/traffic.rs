@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use transport::Receipt;
 
-/// A link is backed up once it has had something of the run's on its way for this many ticks.
-const BACKED_UP: u32 = 8;
+/// A link is backed up once it has had one [kind](Load) of the run's parcels on its way for this many ticks. A run that is stuck keeps
+/// asking again, so notes get long enough for slow acknowledgements.
+const BACKED_UP: [u32; 3] = [24, 24, 8];
 
 /// The kinds of parcel, each with a receipt of its own.
 #[derive(Clone, Copy)]
@@ -32,15 +33,33 @@ impl Link {
     }
 }
 
-/// For each peer, how many ticks in a row something has been on its way there.
-pub(crate) struct Backlogs(pub Vec<u32>);
+/// For each peer, how many ticks in a row each kind has been on its way there.
+pub(crate) struct Backlogs(pub Vec<[u32; 3]>);
 
 impl Backlogs {
     /// Lets time pass, and returns whether any link is backed up.
     pub fn tick(&mut self, links: &[Arc<Link>]) -> bool {
         for (ticks, link) in self.0.iter_mut().zip(links) {
-            *ticks = if link.receipts.iter().any(Receipt::is_awaited) { *ticks + 1 } else { 0 };
+            for (ticks, receipt) in ticks.iter_mut().zip(&link.receipts) {
+                *ticks = if receipt.is_awaited() { *ticks + 1 } else { 0 };
+            }
         }
-        self.0.iter().any(|&ticks| ticks >= BACKED_UP)
+        self.0.iter().any(|ticks| ticks.iter().zip(BACKED_UP).any(|(&ticks, most)| ticks >= most))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn questions_that_take_three_seconds_are_no_backlog_and_tiles_are() {
+        let is_backed_up = |load, ticks| {
+            let (links, mut backlogs) = ([Arc::new(Link::default())], Backlogs(vec![[0; 3]]));
+            let _on_its_way = links[0].receipt(load);
+            (0..ticks).any(|_| backlogs.tick(&links))
+        };
+        assert!(!is_backed_up(Load::Repeats, 12) && is_backed_up(Load::Bulk, 12));
+        assert!(is_backed_up(Load::Repeats, 28) && is_backed_up(Load::Notes, 28));
     }
 }

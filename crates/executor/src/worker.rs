@@ -122,7 +122,7 @@ fn compute<P: Program>(
         };
         (outcome, output)
     };
-    let (outcome, output) = contain(run).map_err(P::panicked)?;
+    let (outcome, output) = contain(|| P::attend(id, run)).map_err(P::panicked)?;
     let (took, used) = (started.elapsed(), crate::thread_time().saturating_sub(before));
     count_busy(shared, worker, took, used);
     program.observe(Observation::Ran { worker, tile, tasks, started, took, used });

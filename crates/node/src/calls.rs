@@ -98,8 +98,27 @@ pub async fn try_to_ask<Q: Question>(
     question: &Q,
     timeout: Duration,
 ) -> Result<Q::Answer, transport::Error> {
+    exchange(endpoint, to, question, (timeout, Q::SERVICE.carries_files())).await
+}
+
+/// As [`ask`], but it goes round a cut link, as a run's tiles do.
+pub async fn ask_any_way<Q: Question>(
+    endpoint: &Endpoint,
+    to: SocketAddr,
+    question: &Q,
+    patience: Duration,
+) -> Option<Q::Answer> {
+    exchange(endpoint, to, question, (patience, true)).await.ok()
+}
+
+async fn exchange<Q: Question>(
+    endpoint: &Endpoint,
+    to: SocketAddr,
+    question: &Q,
+    (timeout, takes_detours): (Duration, bool),
+) -> Result<Q::Answer, transport::Error> {
     let (service, request) = (Q::SERVICE as u8, Q::SERVICE.encode(question));
-    let answer = match Q::SERVICE.carries_files() {
+    let answer = match takes_detours {
         true => endpoint.fetch(to, service, request, timeout).await,
         false => endpoint.call(to, service, request, timeout).await,
     };

@@ -10,7 +10,7 @@ use std::time::Duration;
 use executor::{Duty, Event};
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use ledger::{Assignments, Caller, Demand, Digest, FitId, Role, Run, RunId};
+use ledger::{Assignments, Caller, Demand, Digest, FitId, Ledger, Role, Run, RunId};
 use likelihood::{Answer, Attempt, Smoothing, Verdict};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -267,12 +267,12 @@ async fn neighbours_of(node: &Node, run: &Run, attempt: &Attempt) -> Option<Opti
     Box::pin(persevere(node, run.run, choose)).await
 }
 
-/// If a run's preparing or saving [hangs](watchdog) here, the node is sick. A run that cannot go on without it starts again.
+/// If a run's work [hangs](watchdog) here, the node is sick. A run that cannot go on without it starts again.
 async fn give_up_if_hung(node: &Arc<Node>, run: RunId, is_preparing: &AtomicBool) {
     watchdog::hang_of(run, is_preparing).await;
     tracing::error!(run, "this node's work on a run stands still, so others get it");
     sleep(EXCLUSION_PATIENCE).await;
-    let why = format!("its preparing or saving stood still on node {}", node.endpoint.me().address);
+    let why = format!("its work stood still on node {}", node.endpoint.me().address);
     Box::pin(unstick(node.clone(), run, why)).await;
 }
 
@@ -385,7 +385,7 @@ fn refuse(node: &Node, run: RunId, error: &api::Error) {
 
 fn hand_in(node: &Node, run: RunId, verdict: ledger::Verdict) {
     let ledger = node.ledger.clone();
-    spawn_vital(async move { ledger.report(run, verdict).await });
+    spawn_vital(async move { insist(&ledger, run, verdict).await });
 }
 
 /// Saves a run's answer, or else hands in its [sequel].
@@ -475,7 +475,7 @@ async fn save(node: &Node, run: &Run, answer: Answer, neighbours: Option<(Neighb
 async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64]) {
     // The rates leave first, so that they are in time for the fit's next evaluation.
     let ((), reported) =
-        tokio::join!(node.ledger.report_rates(run, rates), node.ledger.report(run.run, verdict));
+        tokio::join!(node.ledger.report_rates(run, rates), insist(&node.ledger, run.run, verdict));
     match reported {
         // Nobody else will end the run.
         Err(error @ ledger::Error::TooLong { .. }) => {
@@ -483,9 +483,28 @@ async fn record(node: &Node, run: &Run, verdict: ledger::Verdict, rates: &[f64])
             refuse(node, run.run, &api::Error::new(api::Code::TooLarge, why));
         }
         Err(ledger::Error::BrokenSeal) => report_spoilt(node, run).await,
-        Err(error) => tracing::debug!(run = run.run, %error, "a verdict was not recorded"),
+        Err(error) => {
+            let why = format!("its outcome cannot be saved: {error}");
+            refuse(node, run.run, &api::Error::new(api::Code::Internal, why));
+        }
         Ok(()) => {}
     }
+}
+
+/// Reports a verdict for as long as that may yet succeed, and the run is this node's. The member that has a verdict never counts
+/// as stuck, so nothing else would end the run.
+async fn insist(ledger: &Ledger, run: RunId, verdict: ledger::Verdict) -> Result<(), ledger::Error> {
+    while ledger.assignments().borrow().runs.iter().any(|mine| mine.run == run) {
+        match ledger.report(run, verdict.clone()).await {
+            Err(ledger::Error::Superseded) => break,
+            Err(error) if error.retryable() && error != ledger::Error::BrokenSeal => {
+                tracing::debug!(run, %error, "a verdict was not recorded")
+            }
+            reported => return reported,
+        }
+        sleep(FETCH_PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Asks for another attempt, because the answer has changed in memory.

@@ -1,11 +1,12 @@
 //! What only a node itself knows, asked of it when a client wants it. None of this passes through the ledger.
 
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use executor::RunStatus;
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use ledger::{Hindrance, Member, Run, RunId};
 use likelihood::Forecast;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use super::{Node, host, records};
 const USAGE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for an election, since another node's leaving may have brought one about.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(8);
+/// Long enough for a first contact.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
 const USAGES_AT_ONCE: usize = 128;
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(150);
 /// Members of a gang keep roughly in step, so a few speak for all.
@@ -156,37 +159,42 @@ impl Node {
         Progress { done, waiting_for, notice, still_for: Duration::ZERO }
     }
 
+    /// The answers of a run's members, as they come. This node is left out unless it `asks_itself`.
+    fn poll<'a, Q: Question + Sync>(
+        &'a self,
+        run: &Run,
+        question: &'a Q,
+        asks_itself: bool,
+    ) -> impl Stream<Item = Option<Q::Answer>> + use<'a, Q> {
+        let members = run.survivors().into_iter().filter(|&it| asks_itself || it != self.endpoint.me());
+        let ask = |peer: Peer| calls::ask_any_way(&self.endpoint, peer.address, question, MEMBER_TIMEOUT);
+        stream::iter(Vec::from_iter(members.map(ask))).buffer_unordered(USAGES_AT_ONCE)
+    }
+
+    fn is_first_of(&self, run: &Run) -> bool {
+        run.survivors().first().is_some_and(|first| first.id == self.endpoint.me().id)
+    }
+
     /// The processor time that the other members have spent on a run, as far as they answer.
     pub async fn spent_by_others(&self, run: &Run) -> f64 {
-        let (question, me) = (&HowDear(run.run), self.endpoint.me());
-        let others = Vec::from_iter(run.survivors().into_iter().filter(|&it| it != me).map(|it| it.address));
-        let ask = |address| calls::ask(&self.endpoint, address, question, USAGE_TIMEOUT);
-        let answers: Vec<_> = stream::iter(others).map(ask).buffered(USAGES_AT_ONCE).collect().await;
+        let answers: Vec<_> = self.poll(run, &HowDear(run.run), false).collect().await;
         answers.into_iter().flatten().flatten().sum()
     }
 
     /// The rank before which all of a run's tiles are finished, if every member says how far it is. The first of them asks.
     pub async fn frontier_of(&self, run: &Run) -> Option<u64> {
-        let (question, survivors) = (&WhichRank(run.run), run.survivors());
-        survivors.first().filter(|first| first.id == self.endpoint.me().id)?;
-        let ask = |peer: Peer| calls::ask(&self.endpoint, peer.address, question, USAGE_TIMEOUT);
-        let answers: Vec<_> = stream::iter(survivors).map(ask).buffered(USAGES_AT_ONCE).collect().await;
+        self.is_first_of(run).then_some(())?;
+        let answers: Vec<_> = self.poll(run, &WhichRank(run.run), true).collect().await;
         answers.into_iter().map(Option::flatten).min()?
     }
 
     /// What a run waits for, if every member has long had nothing to do and nothing on its way. The first of them asks.
     pub async fn stuck_on(&self, run: &Run) -> Option<String> {
-        let survivors = run.survivors();
-        let others = survivors.split_first().filter(|(first, _)| first.id == self.endpoint.me().id)?.1;
-        let own = async || self.executor.status(run.run).await.filter(|own| own.still_for >= STUCK_AFTER);
-        own().await?;
-        let (began, mut theirs) = (Instant::now(), None);
-        for peer in others {
-            let progress = calls::ask(&self.endpoint, peer.address, &HowFar(run.run), USAGE_TIMEOUT).await;
-            theirs = theirs.or(progress.filter(|it| it.still_for >= STUCK_AFTER)?.waiting_for);
-        }
-        // So that there was a time at which all were still.
-        let own = own().await.filter(|_| began.elapsed() < STUCK_AFTER / 2)?;
+        self.is_first_of(run).then_some(())?;
+        let own = self.executor.status(run.run).await.filter(|own| own.still_for >= STUCK_AFTER)?;
+        let (began, question) = (Instant::now(), HowFar(run.run));
+        let answers = self.poll(run, &question, true).map(|answer| Some((answer?, began.elapsed())));
+        let theirs = all_still(answers).await?;
         Some(own.waiting_for.or(theirs).unwrap_or_else(|| "nothing".into()))
     }
 
@@ -227,5 +235,38 @@ impl Node {
             false => "the preparation of its data",
         });
         Progress { done: None, waiting_for: waiting_for.map(Into::into), notice, still_for: Duration::ZERO }
+    }
+}
+
+/// Whether all the members were still together, for half of [`STUCK_AFTER`] before the first was asked. If so, returns what one of
+/// them waits for. Each answer comes with the time since then, so it does not matter how long the asking takes.
+async fn all_still(answers: impl Stream<Item = Option<(Progress, Duration)>>) -> Option<Option<String>> {
+    let (mut answers, mut awaited) = (pin!(answers), None);
+    while let Some(answer) = answers.next().await {
+        let (progress, after) = answer?;
+        (progress.still_for >= STUCK_AFTER.max(after + STUCK_AFTER / 2)).then_some(())?;
+        awaited = awaited.or(progress.waiting_for);
+    }
+    Some(awaited)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 499 members answer 100 ms apart, and had been still for so many seconds when the first was asked.
+    async fn is_stuck(seconds_before: impl Fn(u32) -> f64) -> bool {
+        let answer = |nth: u32| {
+            let after = Duration::from_millis(100) * nth;
+            let still_for = Duration::from_secs_f64(after.as_secs_f64() + seconds_before(nth));
+            Some((Progress { done: None, waiting_for: None, notice: None, still_for }, after))
+        };
+        all_still(stream::iter(0..499).map(answer)).await.is_some()
+    }
+
+    #[tokio::test]
+    async fn a_run_is_stuck_if_all_were_still_at_once_however_long_the_asking_takes() {
+        assert!(is_stuck(|_| 15.0).await);
+        assert!(!is_stuck(|nth| if nth == 400 { -10.0 } else { 15.0 }).await);
     }
 }

@@ -56,6 +56,8 @@ pub(super) struct Excerpt {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
     NotYet,
+    /// Nor that, and so long ago this member [met a silence](watchdog::note_silence).
+    HeldUp(Duration),
     /// It was only sought, and is not here.
     Lacking,
     Failed(Unreadable),
@@ -257,6 +259,7 @@ impl Asking {
             };
             match answer {
                 Answer::NotYet | Answer::Lacking => {}
+                Answer::HeldUp(ago) => watchdog::hear_of_silence(ago),
                 // This node is about to hear where that member's homes have gone.
                 Answer::Failed(Unreadable::Withdrawn) => sleep(PAUSE).await,
                 Answer::Failed(why) => return Err(why),
@@ -306,7 +309,7 @@ impl Asking {
         let answer = async {
             loop {
                 match self.keep_asking(member, &excerpt).await {
-                    Answer::NotYet => {}
+                    Answer::NotYet | Answer::HeldUp(_) => {}
                     answer => return matches!(answer, Answer::Piece { .. }),
                 }
             }

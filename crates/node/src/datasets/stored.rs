@@ -22,7 +22,7 @@ use super::members::{Answer, Excerpt, Members, Party};
 use super::view::View;
 use crate::blocking::StopWhenDropped;
 use crate::calls;
-use crate::watchdog::Job;
+use crate::watchdog::{Job, recent_silence};
 
 /// A node's handle on one stored form of one dataset.
 pub struct Stored {
@@ -78,8 +78,8 @@ impl Uses {
         let uses = Self(watch::Sender::default());
         let this = uses.clone();
         calls::answer(endpoint, move |excerpt: Excerpt| {
-            let this = this.clone();
-            async move { timeout(HOLD, this.answer(excerpt)).await.ok().flatten().unwrap_or(Answer::NotYet) }
+            let (this, not_yet) = (this.clone(), || recent_silence().map_or(Answer::NotYet, Answer::HeldUp));
+            async move { timeout(HOLD, this.answer(excerpt)).await.ok().flatten().unwrap_or_else(not_yet) }
         });
         uses
     }

@@ -104,6 +104,10 @@ impl Program for Evaluating {
         Box::new(Verdict::Refused(Refusal::Bug(message)))
     }
 
+    fn attend<T>(run: u64, task: impl FnOnce() -> T) -> T {
+        crate::watchdog::Job::of_a_worker(run).perform(task)
+    }
+
     fn encode(&self, tile: Tile, form: Form<Precision>, held: &Held) -> Option<Bytes> {
         let copy = held.in_form(form)?;
         let bytes = match &copy {
