@@ -31,6 +31,5 @@ Each comes from reading or from one sighting, by independent testing or review o
 | Two points with no nugget, on rings of 33,000 and 38,000 sites, gave way to the whole factor. With 2bd36ceb the same points took as many attempts | [seen](runs/review-of-the-numerics.md) |
 | A living node was counted as lost; a leader fell silent; and one wiped node changed a fit's last digits | [each seen once, and never explained](runs/half-broken-runs.md#old-sightings-tried-again) |
 | A node was [1% over its `--memory`](runs/separate-machines.md#one-machine); work [waited 66 s](runs/separate-machines.md#a-thousand-machines) after a leader's loss on 1,000 machines; and an analyst had [no answer for a minute](bugs/unanswered-analyst.md) on 512 | each seen once in an earlier release, and never explained |
-| Among twelve whole fits, the first to end their first points get about half of their nodes for the second, while the rest stay idle. The others are probably given those for points that are under way | [seen in 5 fits of 12, with two releases](runs/whole-paths-on-machines.md#twelve-whole-fits) |
 | A fit of 800,000 sites in cities started at 180 times its variance, and took seven evaluations. Two mirror images of its file took two and three | [seen with two releases](runs/whole-paths-on-machines.md#twelve-whole-fits) |
 | On smooth spheres the bound's term `passes` is up to 1.7 times that of 252daf64. No case needed more attempts | [seen](bugs/turns-on-smooth-spheres.md) |

@@ -17,7 +17,7 @@ The node is sick until the thread moves again, so the leader takes it out of its
 
 Our first version watched only a run's own threads. On one node the third attempt then waited for ever, for a turn that the hung threads held. So a hung job now counts for every run that waits to prepare.
 
-It does not see a thread that spins, which the quota of `seconds` stops, or one of the executor's workers.
+It does not see a thread that spins, which the quota of `seconds` stops. The executor's workers are [watched too](stuck-runs-not-found.md) by now.
 
 **Test.** `hangs/a_preparation_that_stands_still_holds_up_its_gang`, and the unit test of `watchdog.rs`.
 
@@ -37,5 +37,5 @@ A job that a third member had asked for the same record waited for that lock. A 
 | Count no time without a leader | Built. A node learns that only after the failure timeout, which may be longer than 25 s |
 | **Count no time while a member that is asked for a record is silent** | Chosen. A member that waits for a hung job still answers "not yet" |
 
-A worker that waits for a living member, which in turn waits for a silent one, can still raise the alarm. That costs an attempt.
+A worker that waits for a living member, which in turn waits for a silent one, could still raise the alarm, until members [passed that on](stuck-runs-not-found.md).
 A fetch of a part that begins in an outage and fails just after it is now tried again too, since it ended in the same repeat.

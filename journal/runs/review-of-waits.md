@@ -30,7 +30,7 @@ No stored type changed. The leader alone decides on gangs and heirs, and logs it
 
 These come from reading, and were not run.
 
-- **Patience is bounded by the longest of the other fits' points.** So beside a second fit with long points, short ones still pass a wide one for 1.5 times its usual length. The README keeps that issue.
+- **Patience is bounded by the longest of the other fits' points.** So beside a second fit with long points, short ones still pass a wide one for 1.5 times its usual length. That is [now mended](../bugs/nodes-for-the-wrong-fit.md).
 - **Relays serve perhaps 40 to 60 members a second.** The leader answers the first copy of an overdue heartbeat at once, but holds the others for a second, and each keeps one of a voter's 32 turns.
   The ordinary search is not limited. So this matters only if over about 130 members, and under a third of all, lose their links to the leader and to another voter at once. Some might then be evicted, and would join again.
 - Nothing above 26 nodes was tried, so neither the pacing from 250 members nor the leader's staying out of gangs from 160.

@@ -43,6 +43,11 @@ impl Want {
         }
     }
 
+    /// The same on no more than so many `nodes`.
+    pub(super) fn at_most(self, nodes: usize) -> Self {
+        Self { efficient: self.efficient.min(nodes), useful: self.useful.min(nodes), ..self }
+    }
+
     pub fn is_light(&self) -> bool {
         self.backlog.is_some_and(|backlog| backlog <= LIGHT)
     }

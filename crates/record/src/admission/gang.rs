@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use itertools::Itertools;
 
@@ -62,6 +63,9 @@ pub struct Cluster<'a> {
     light: Vec<Light>,
     /// All the fits that have a last gang, and no run at present.
     returning: BTreeSet<FitId>,
+    /// How long the points of each fit take, and the fit of each run.
+    lengths: BTreeMap<FitId, Duration>,
+    fits: BTreeMap<RunId, FitId>,
     cuts: &'a Cuts,
     reserved: Option<Reservation>,
     /// The nodes that the evaluation in hand keeps away from.
@@ -128,6 +132,8 @@ impl<'a> Cluster<'a> {
             seated,
             light,
             returning,
+            lengths: claims.iter().map(|claim| (claim.queue.fit, claim.queue.length)).collect(),
+            fits: running.iter().map(|(&run, (_, queue))| (run, queue.fit)).collect(),
             cuts,
             reserved: None,
             shunned: BTreeSet::new(),
@@ -147,6 +153,40 @@ impl<'a> Cluster<'a> {
         Some(rest)
     }
 
+    /// Whether an evaluation is kept out by the fits that its own is [patient](Queue::is_patient) with, even without any others.
+    pub fn is_to_wait(&self, job: &Job, queue: &Queue, widths: RangeInclusive<usize>) -> bool {
+        let is_borne = |it: &&Tenant| self.fits.get(&it.run).is_none_or(|&fit| self.bears_with(queue, fit));
+        let left = |node: &Node| {
+            let borne = node.runs.iter().filter(is_borne).map(|it| it.memory);
+            borne.chain([self.spared_on(node, queue)]).fold(node.memory, u64::saturating_sub)
+        };
+        queue.is_patient && self.widest_within(left, job, &widths).is_none()
+    }
+
+    fn bears_with(&self, queue: &Queue, other: FitId) -> bool {
+        let is_long = self.lengths.get(&other).is_some_and(|&length| length >= queue.patient_from);
+        queue.is_patient && other != queue.fit && is_long
+    }
+
+    /// The memory of a node that a fit leaves to another which is between two points.
+    fn spared_on(&self, node: &Node, queue: &Queue) -> u64 {
+        let is_spared = |other| self.bears_with(queue, other) && self.returning.contains(&other);
+        node.last_tenant.filter(|it| is_spared(it.0)).map_or(0, |it| it.1)
+    }
+
+    /// The widest of its `widths` on which an evaluation could start, if the nodes had this `room`.
+    fn widest_within(
+        &self,
+        room: impl Fn(&Node) -> u64,
+        job: &Job,
+        widths: &RangeInclusive<usize>,
+    ) -> Option<usize> {
+        let usable = (0..self.nodes.len()).filter(|i| !self.shunned.contains(i));
+        let left = Capacities::new(usable.map(|i| room(&self.nodes[i])));
+        (fewest_open(job, widths)..=left.0.len().min(*widths.end()))
+            .rfind(|&width| left.hold(&job.demand, width))
+    }
+
     /// Keeps room for an evaluation that waits, unless an earlier one does. It is for the widest of its `widths` that the earlier
     /// runs leave room for, so that a long run on a few nodes does not let quick ones pass on all the others.
     pub fn reserve(&mut self, job: &Job, &Queue { since, owner, .. }: &Queue, widths: RangeInclusive<usize>) {
@@ -157,10 +197,7 @@ impl<'a> Cluster<'a> {
             let earlier = node.runs.iter().filter(|it| it.run <= since).map(|it| it.memory);
             earlier.fold(node.memory, u64::saturating_sub)
         };
-        let usable = (0..self.nodes.len()).filter(|i| !self.shunned.contains(i));
-        let left = Capacities::new(usable.map(|i| left_by_earlier(&self.nodes[i])));
-        let possible = (fewest_open(job, &widths)..=left.0.len().min(*widths.end()))
-            .rfind(|&width| left.hold(&job.demand, width));
+        let possible = self.widest_within(left_by_earlier, job, &widths);
         let bytes = footprint(&job.demand, possible.unwrap_or(*widths.end()));
         self.reserved = Some(Reservation { since, owner, bytes, is_blocked: possible.is_none() });
     }
@@ -398,10 +435,9 @@ impl<'a> Cluster<'a> {
     }
 
     /// The most that a new run of a fit may have on a node.
-    fn room(&self, i: usize, &Queue { fit, owner, since, is_patient, .. }: &Queue, is_quick: bool) -> u64 {
+    fn room(&self, i: usize, queue @ &Queue { owner, since, .. }: &Queue, is_quick: bool) -> u64 {
         let node = &self.nodes[i];
-        let is_spared = |other| is_patient && other != fit && self.returning.contains(&other);
-        let of_returning = node.last_tenant.filter(|it| is_spared(it.0)).map_or(0, |it| it.1);
+        let of_returning = self.spared_on(node, queue);
         let reservation = self.reserved.filter(|reserved| !(is_quick && reserved.is_blocked));
         let reserved = reservation.map_or(0, |it| it.bytes + node.used_after(it.since));
         let used = node.used_after(0);

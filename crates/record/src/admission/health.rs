@@ -79,6 +79,7 @@ pub fn grade(nodes: &mut [Node], healths: &[Health]) {
     for (node, health) in nodes.iter_mut().zip(healths) {
         (node.occupied, node.is_sick) = (health.occupied, health.is_sick);
         node.preparing = health.preparing.into_iter().filter(|&run| run != 0).collect();
+        node.core_share = health.speed;
         let speed = health.speed / speeds[speeds.len() / 2];
         node.speed = if speed < SLOW { speed } else { 1.0 };
         node.throughput = throughput(health).map_or(1.0, |own| own / throughputs[throughputs.len() / 2]);

@@ -78,6 +78,13 @@ impl Damaged {
         // A gang never grows again, so it should not shrink to members that would have no room for spares after the next loss.
         let copies = 1 + usize::from(ptg::calls_for_spares(self.handovers.len() + 2, self.width));
         let is_crowded = !heirs.iter().all(|&place| has_room(place, count, copies));
+        // Those that have no room for a part leave it to those that have, as long as that takes none of these beyond its own.
+        let roomy = |count: &usize| heirs.iter().filter(|&&place| has_room(place, *count, 1)).count();
+        let is_cramped = |place: usize, count: usize| !has_room(place, count, 1);
+        let able = (1..count).rfind(|count| roomy(count) >= *count).filter(|_| roomy(&count) < count);
+        if let Some(able) = able {
+            heirs.retain(|&place| !is_cramped(place, able));
+        }
         if let Some(joiner) = self.joiner(nodes, is_crowded) {
             // A member that has other runs does not idle while the joiner works.
             heirs.retain(|&place| {

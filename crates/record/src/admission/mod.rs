@@ -43,6 +43,7 @@ mod turns;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use transport::Peer;
 
@@ -95,6 +96,8 @@ pub struct Node {
     pub is_sick: bool,
     /// One, unless it is much slower than the others.
     pub speed: f64,
+    /// The fraction of a core that each of its workers gets.
+    pub core_share: f64,
     /// The work that one of its workers does in a second, over the median's.
     pub throughput: f64,
     /// How fast it was in its latest gangs.
@@ -170,6 +173,10 @@ pub struct Queue {
     /// Whether it has waited for so short a time that it displaces no other fit. Both would then have to order their sites
     /// and make their bases again. See `journal/decisions/batches.md`.
     pub is_patient: bool,
+    /// It is patient only with fits whose points take at least this long. The others have had their few.
+    pub patient_from: Duration,
+    /// How long its own points take.
+    pub length: Duration,
     /// Where it ran last, or where it searches for its starting point.
     pub last_gang: Vec<MemberId>,
     /// The shares of the work that those members had, unless they were equal.
@@ -199,6 +206,7 @@ impl Node {
             is_silent: false,
             is_sick: false,
             speed: 1.0,
+            core_share: 1.0,
             throughput: 1.0,
             rate: None,
             is_distant: false,
@@ -320,7 +328,10 @@ fn divide(nodes: &[Node], capacities: &Capacities, queues: &[Queue]) -> Vec<Shar
     let claimant = |queue: &Queue| {
         let job = queue.jobs.front().or(queue.running.first().map(|running| &running.job));
         let least = job.and_then(|job| capacities.widths(&job.demand)).map_or(1, |widths| widths.roomy);
-        division::Claimant { owner: queue.owner, want: queue.want, least }
+        // A first point wants more than its fit's later ones will, and can take no more nodes once it runs.
+        let is_first = queue.submitted == 1 && queue.jobs.is_empty();
+        let held = queue.running.first().map(|it| it.width).filter(|&width| is_first && width >= moves::WIDE);
+        division::Claimant { owner: queue.owner, want: queue.want.at_most(held.unwrap_or(usize::MAX)), least }
     };
     division::shares(&Vec::from_iter(queues.iter().map(claimant)), count_to_divide(nodes))
 }
@@ -435,9 +446,10 @@ impl Claim {
         }
         let access = if self.held == 0 || width <= due { access } else { Access::Idle };
         let least = if self.held > 0 && forced.is_none() { lane.clamp(narrowest, width) } else { narrowest };
-        let insists = self.held == 0 && !self.queue.is_patient;
         let mut taken = cluster.take_gang(&job, &self.queue, least..=width, access);
-        if taken.is_none() && insists && access == Access::Anywhere {
+        let insists =
+            self.held == 0 && taken.is_none() && !cluster.is_to_wait(&job, &self.queue, least..=width);
+        if insists && access == Access::Anywhere {
             taken = cluster.take_from_long_runs(&job, &self.queue, least..=width);
         }
         let Some((gang, memory, shares)) = taken else {

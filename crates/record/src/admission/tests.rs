@@ -562,9 +562,9 @@ fn fits_that_take_turns_for_memory_seldom_move_and_none_waits_long() {
 }
 
 /// Four analysts have one point of two to five seconds after another, each on a node of its own, and out of step. A fifth has points of
-/// `WIDE_SECONDS`, which need nearly all the memory of all four nodes. A `bystander` has a long run on a fifth node. Returns the longest
-/// that one of the wide points waited.
-fn wait_of_wide_points(bystander: bool) -> u64 {
+/// `WIDE_SECONDS`, which need nearly all the memory of all four nodes. A `bystander` has a long run on a fifth node, which
+/// is a fit's if that `is_seen`. Returns the longest that one of the wide points waited.
+fn wait_of_wide_points([bystander, is_seen]: [bool; 2]) -> u64 {
     const WIDE_SECONDS: u64 = 100;
     let (mut history, zero, mut nodes) =
         (History::default(), Instant::now(), nodes(4 + u64::from(bystander)));
@@ -590,6 +590,10 @@ fn wait_of_wide_points(bystander: bool) -> u64 {
         }
         longest = longest.max(tick.saturating_sub(asked[4]) * fits[4].jobs.len() as u64);
         let mut queues = Vec::from_iter(fits.iter().filter(|it| asked[it.fit as usize] <= tick).cloned());
+        if is_seen {
+            queues.push(point(5, 1, 1));
+            occupy(&mut nodes.clone()[4..], queues.last_mut().unwrap(), 1, 4 * GIB);
+        }
         history.complete(&mut queues, |_| true, zero + Duration::from_millis(100 * tick));
         for decision in admit(nodes.clone(), &Absent::default(), queues, &Cuts::new()) {
             let Decision::Start { place: (fit, _), gang, memory, .. } = decision else {
@@ -609,7 +613,7 @@ fn wait_of_wide_points(bystander: bool) -> u64 {
 
 #[test]
 fn short_points_pass_a_wide_one_only_for_a_few_of_their_own_lengths() {
-    let waits = [false, true].map(wait_of_wide_points);
+    let waits = [[false, false], [true, false], [true, true]].map(wait_of_wide_points);
     assert!(waits.iter().all(|&seconds| seconds <= 20), "{waits:?}");
 }
 
@@ -798,4 +802,68 @@ fn work_that_starts_again_has_its_whole_share_though_others_use_some_of_it() {
     let mut again = Queue { owner: 2, ..begun(sized(2, 110, 60, 99)) };
     again.jobs[0].demand.takes_shares = true;
     assert_eq!(widths(nodes, vec![other, again]), [20]);
+}
+
+#[test]
+fn first_points_that_are_under_way_take_no_nodes_from_a_second_one() {
+    let (mut nodes, mut queues) = (nodes(12 * 41), Vec::new());
+    for (fit, gang) in (0..12).zip(nodes.chunks_mut(41)) {
+        let last_gang = gang.iter().map(|node| node.peer.id).collect();
+        let work = if fit == 0 { sized(fit, 100, 22, 45) } else { sized(fit, 250, 45, 90) };
+        queues.push(Queue { owner: fit, last_gang, submitted: 1 + u64::from(fit == 0), ..work });
+        if fit > 0 {
+            occupy(gang, &mut queues[fit as usize], fit, GIB);
+        }
+    }
+    assert_eq!(widths(nodes, queues), [41]);
+}
+
+#[test]
+fn a_wide_gang_takes_the_nodes_of_fits_that_stay_away_only_once_a_fault_is_some_time_past() {
+    let (mut history, began) = (History::default(), Instant::now());
+    let mut width_after = |seconds| {
+        let (last_gang, submitted) = (Vec::from_iter(0..41), 9 + seconds);
+        let mut queues = vec![Queue { last_gang, submitted, ..sized(1, 110, 60, 99) }];
+        history.complete(&mut queues, |_| true, began + Duration::from_secs(seconds));
+        widths(nodes(82), queues)
+    };
+    assert_eq!([0, 10, 30].map(&mut width_after), [[41], [41], [82]]);
+}
+
+#[test]
+fn a_long_run_on_crowded_cores_is_not_taken_to_be_nearly_done() {
+    let yields = |core_share| {
+        let (mut history, mut nodes, mut long) = (History::default(), nodes(1), sized(1, 60, 1, 1));
+        occupy(&mut nodes, &mut long, 1, GIB);
+        (long.running[0].age, nodes[0].core_share) = (60_000, core_share);
+        history.complete(&mut vec![long], |_| true, Instant::now() + Duration::from_secs(60));
+        history.warm(&mut nodes);
+        !nodes[0].yielding.is_empty()
+    };
+    assert_eq!([1.0, 0.15].map(yields), [false, true]);
+}
+
+#[test]
+fn a_lost_members_work_goes_to_those_that_have_room_for_it() {
+    let heirs = |tight: &[usize]| {
+        let demand = Demand { bytes: 24 * GIB, ..Demand::default() };
+        let (mut nodes, tenant) = (nodes(12), Tenant { run: 1, owner: 1, memory: footprint(&demand, 12) });
+        nodes.iter_mut().for_each(|node| node.runs.push(tenant));
+        tight.iter().for_each(|&place| nodes[place].occupied = 4 * GIB - tenant.memory);
+        let damaged = Damaged {
+            tenant,
+            dataset: 1,
+            gang: (0..12).map(|id| Some(id).filter(|&id| id != 5)).collect(),
+            width: 12,
+            handovers: Vec::new(),
+            demand,
+            eligible: Vec::new(),
+            is_patient: false,
+        };
+        let [Decision::HandOver { handover, .. }] = &appoint_heirs(vec![damaged], &mut nodes)[..] else {
+            panic!()
+        };
+        handover.heirs[..3].to_vec()
+    };
+    assert_eq!([heirs(&[]), heirs(&[4, 7])], [[4, 6, 3], [6, 3, 2]]);
 }
