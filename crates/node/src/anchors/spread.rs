@@ -2,7 +2,7 @@
 //!
 //! The *near* copies are on its maker's neighbours in the gang, who are the likeliest to need it. But a wide gang has many pieces, and
 //! a large loss would take all the near copies of one. So each also has *far* copies beside a majority of the voters: in their zones, and
-//! close to them in address. Work goes on only where a majority is, and any two share a voter. So no loss of zones that the cluster outlives takes a piece.
+//! close to them in address. Work goes on only where a majority is, and any two share a voter. So no loss of named zones that the cluster outlives takes a piece.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -10,9 +10,10 @@ use std::net::SocketAddr;
 use itertools::Itertools;
 use ledger::{Run, Status, Zone};
 
-/// The far copies go beyond a voter's zone if a node would otherwise have more than this many of one fit.
-const MOST_ON_A_NODE: usize = 8;
-/// Otherwise they keep to one of this many parts of the cluster, however large the zone is.
+/// The far copies go beyond a voter's zone if that has a node only for each so many pieces: if the zone is a host, and if it is named.
+/// A node keeps only some hundreds of files.
+const MOST_FOR_A_NODE: [usize; 2] = [8, 64];
+/// They keep to one of this many parts of the cluster if they can, however large the zone is.
 const PARTS: usize = 8;
 
 /// Where the copies of a file should go.
@@ -55,7 +56,9 @@ impl<'a> Spread<'a> {
         let beside = |voter: &SocketAddr| {
             let (at, zone) = (ring.binary_search(voter).ok()?, zones[voter]);
             let in_zone = zones.values().filter(|&&other| other == zone).count();
-            let count = in_zone.min(ring.len() / PARTS).max(pieces.div_ceil(MOST_ON_A_NODE)).max(1);
+            let [usual, fewest] = MOST_FOR_A_NODE.map(|each| pieces.div_ceil(each).max(1));
+            let fewest = if matches!(zone, Zone::Named(_)) { fewest } else { usual };
+            let count = in_zone.min(usual.max(ring.len() / PARTS)).max(fewest);
             let apart = |place: usize| place.abs_diff(at).min(ring.len() - place.abs_diff(at));
             let nearest = (0..ring.len()).sorted_by_key(|&place| (zones[&ring[place]] != zone, apart(place)));
             Some(nearest.take(count).map(|place| ring[place]).collect())
@@ -134,10 +137,28 @@ mod tests {
     }
 
     #[test]
+    fn so_do_named_zones_that_are_small_beside_the_gang() {
+        let names = (0..12).map(|nth| nth.to_string()).collect_vec();
+        let zones = (0..24).map(|nth| (node(nth), Zone::Named(&names[nth % 12]))).collect();
+        let spread = Spread::of_zones(zones, Vec::new(), &[0, 5, 10, 14, 19].map(node), 100);
+        let zones = |nth| spread.far(nth).iter().map(|it| it.port() % 12).collect_vec();
+        assert!(
+            (0..100).map(zones).all(|of| of
+                .iter()
+                .unique()
+                .filter(|it| [0, 5, 10, 2, 7].contains(*it))
+                .count()
+                == 3)
+        );
+    }
+
+    #[test]
     fn without_zones_they_are_close_to_the_voters_and_few_on_each_node() {
         let spread = spread(250, |nth| nth, &[100], 200);
         let far = (0..200).flat_map(|nth| spread.far(nth)).counts();
-        assert!(far.iter().all(|(node, &count)| node.port().abs_diff(100) <= 12 && count <= MOST_ON_A_NODE));
+        assert!(
+            far.iter().all(|(node, &count)| node.port().abs_diff(100) <= 12 && count <= MOST_FOR_A_NODE[0])
+        );
     }
 
     #[test]

@@ -11,7 +11,8 @@ use super::{Capacities, Node, Queue, Running};
 use crate::record::RunId;
 
 /// A run starts again if its members that answer have been at it for at most this many milliseconds, counted over the whole gang.
-/// That is about what it would wait for the eviction and the repair.
+/// That is about what it would wait for the eviction and the repair. Nor may a narrower gang take longer by more, since a gang never
+/// grows, and the silent ones may come back at once.
 const MOST_LOST: u64 = 12_000;
 
 /// Puts those runs back at the heads of their queues.
@@ -28,7 +29,9 @@ pub fn recall(queues: &mut [Queue], nodes: &mut [Node]) -> Vec<Decision> {
         // The silent ones may yet come back, so a run is never taken to have lost over half of its work.
         let kept = |&lacking: &usize| width.saturating_sub(lacking).max(width.div_ceil(2));
         let is_young = |kept: usize| age.saturating_mul(kept as u64) <= MOST_LOST * width as u64;
+        let narrower = (width * left.0.len()).div_ceil(nodes.len()).max(1);
         job.forced.is_none()
+            && job.milliseconds_on(narrower) <= job.milliseconds_on(width) + MOST_LOST
             && lacks.get(&run).map(kept).is_some_and(is_young)
             && left.widths(&job.demand).is_some()
     };

@@ -762,10 +762,11 @@ fn a_place_among_each_nodes_runs_is_kept_for_a_gang_that_waits() {
     assert_eq!([[16, 14], [16, 15], [15, 15]].map(decide), [vec![(1, 1)], vec![], vec![(0, 2)]]);
 }
 
-/// Six analysts have gangs of 41 on 250 nodes, of this `age`. Returns how many are recalled, and the widths of those that start.
-fn after_a_split(age: u64, is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usize>) {
+/// Six analysts have gangs of 41 on 250 nodes, of this `age` and so many `seconds` of work. Returns how many are recalled, and the widths of those that start.
+fn after_a_split([age, seconds]: [u64; 2], is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usize>) {
     let mut nodes = nodes(250);
-    let mut queues = Vec::from_iter((0..6).map(|fit| Queue { owner: fit, ..begun(sized(fit, 110, 60, 99)) }));
+    let mut queues =
+        Vec::from_iter((0..6).map(|fit| Queue { owner: fit, ..begun(sized(fit, seconds, 60, 99)) }));
     for ((queue, gang), run) in queues.iter_mut().zip(nodes.chunks_mut(41)).zip(1..) {
         occupy(gang, queue, run, GIB);
         (queue.running[0].age, queue.submitted) = (age, 9);
@@ -783,15 +784,16 @@ fn after_a_split(age: u64, is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usi
 #[test]
 fn young_runs_start_again_on_their_shares_of_what_a_split_leaves() {
     for is_silent in [|nth| nth % 2 == 0, |nth| nth % 16 < 8, |nth| nth % 41 < 4 + 6 * (nth / 41)] {
-        let (recalled, widths) = after_a_split(7_000, is_silent);
+        let (recalled, widths) = after_a_split([7_000, 250], is_silent);
         assert!(recalled == 6 && widths.len() == 6 && widths.iter().all(|&it| it >= 18), "{widths:?}");
     }
 }
 
 #[test]
-fn old_runs_await_the_eviction_and_the_loss_of_a_rack_is_repaired() {
-    assert_eq!(after_a_split(60_000, |nth| nth % 2 == 0), (0, vec![]));
-    assert_eq!(after_a_split(7_000, |nth| nth % 16 == 0), (0, vec![]));
+fn old_or_long_runs_await_the_eviction_and_the_loss_of_a_rack_is_repaired() {
+    assert_eq!(after_a_split([5_000, 2_000], |nth| nth % 2 == 0), (0, vec![]));
+    assert_eq!(after_a_split([60_000, 250], |nth| nth % 2 == 0), (0, vec![]));
+    assert_eq!(after_a_split([7_000, 250], |nth| nth % 16 == 0), (0, vec![]));
 }
 
 #[test]
