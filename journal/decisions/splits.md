@@ -16,6 +16,7 @@
 - **A young run starts again** once over a third of the members have been silent for one failure timeout. It is young if its members that answer have worked for at most 12 s, counted over the whole gang.
   The narrower gang must also be forecast to take at most 12 s longer. Without that, the independent testing had a silence of 5 s leave a long run on 5 nodes of 20 for good.
   All such runs are recalled and started in one decision, so each gets its share of what is left. The eviction still waits, so a mistake costs only that work and that delay, and cannot go on: an evaluation is soon too old.
+- **So does a young run of twelve or more that has lost a third of its members** for good, as when they are killed, or evicted quickly.
 - **Work that starts again takes its whole share,** even where others' runs and their heirs are. It had begun on 12 to 14 nodes of 20, since a gang left out every node that would halve its pace. Those now get less of the work.
 - **Each piece has three far copies,** in the zones of three of the five voters. The side that goes on has three voters, so it has one of those zones.
 - **The rows are lent.** One split of zones in ten has all three holders of a dataset on the far side. The members that read the file for the stored form still have it, and are asked if no holder answers.

@@ -5,7 +5,7 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use openraft::errors::ClientWriteError;
 use openraft::raft::WriteOption;
-use record::admission::{History, Node, Queue, Want, admit, appoint_heirs, grade, home};
+use record::admission::{History, Node, Queue, Want, admit, appoint_heirs, grade, home, to_start_again};
 use record::state::{Command, Decision, Outcome, Ticket};
 use record::{Demand, FitId, MemberId};
 use tokio::time::{sleep, timeout};
@@ -110,6 +110,10 @@ impl Office {
         // Or the first few to find a new leader would get all the work.
         if now - self.began < self.context.config.beat() && awaits_some {
             return Vec::new();
+        }
+        if !damaged.is_empty() && self.has_room_for_outcomes() {
+            let again = to_start_again(&queues, &nodes);
+            damaged.retain(|it| !again.contains(&it.tenant.run));
         }
         let repairs = if damaged.is_empty() {
             Vec::new()

@@ -17,7 +17,7 @@
 //! | `gang` | which nodes |
 //! | `shares` | how much of the work each of them gets |
 //! | `turns` | which long runs may give their memory up to a short evaluation |
-//! | `splits` | which runs start again at once when a large part of the cluster falls silent |
+//! | `splits` | which runs start again at once when a large part of the cluster is lost |
 //! | `heirs` | who takes over from a member that has gone |
 //! | `history`, `health`, `rates` | what the leader has seen of the fits and of the nodes, beyond the record |
 
@@ -59,6 +59,7 @@ pub use self::homes::home;
 pub use self::rates::{Rate, Rates, Timing};
 use self::roster::Roster;
 pub use self::roster::{Absent, Gone, MOST_RESTARTS, accepts, could_hold, refusal};
+pub use self::splits::to_start_again;
 use crate::record::{DatasetId, Demand, FitId, MemberId, OwnerId, RunId, Stamp};
 
 /// A run is recalled only if it has used less than this fraction of the time that it will take on its share.

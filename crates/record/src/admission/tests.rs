@@ -869,3 +869,15 @@ fn a_lost_members_work_goes_to_those_that_have_room_for_it() {
     };
     assert_eq!([heirs(&[]), heirs(&[4, 7])], [[4, 6, 3], [6, 3, 2]]);
 }
+
+#[test]
+fn a_young_wide_run_that_has_lost_a_third_of_its_members_is_not_repaired() {
+    let starts_again = |evicted: usize, late: usize| {
+        let (mut nodes, mut queue) = (nodes(250), sized(1, 110, 60, 99));
+        occupy(&mut nodes[..41], &mut queue, 1, GIB);
+        nodes[..late].iter_mut().for_each(|node| node.answering = false);
+        !to_start_again(&[queue], &nodes[evicted..]).is_empty()
+    };
+    assert!(starts_again(20, 20) && starts_again(1, 20));
+    assert!(!starts_again(3, 3) && !starts_again(0, 20));
+}
