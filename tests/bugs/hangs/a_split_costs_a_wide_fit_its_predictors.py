@@ -65,7 +65,7 @@ rows = cholla("simulate", "--sites", SITES, "--seed", 1).stdout.encode()
 with (
     tempfile.TemporaryDirectory() as folder,
     Cluster(NODES, folder, flags=["--memory", "1GiB", "--zones", ZONES]) as cluster,
-    contextlib.ExitStack() as resumed,
+    contextlib.ExitStack() as ended,
 ):
     fit = cluster.new_fit(cluster.upload(rows))
     status = wait_until(lambda: settled_status(cluster, 0, NODES), "the voters to settle", 300)
@@ -78,7 +78,7 @@ with (
         victims = worst_half(cluster, status, gang)
         for node in victims:
             cluster.pause(node)
-            resumed.callback(cluster.resume, node)
+            ended.callback(cluster.kill, node)
         left = [node for node in left if node not in victims]
         reports += [report_of(cluster, fit, step, left[0]) for step in steps]
         if steps[0] == 2:
