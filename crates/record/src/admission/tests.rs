@@ -562,9 +562,9 @@ fn fits_that_take_turns_for_memory_seldom_move_and_none_waits_long() {
 }
 
 /// Four analysts have one point of two to five seconds after another, each on a node of its own, and out of step. A fifth has points of
-/// `WIDE_SECONDS`, which need nearly all the memory of all four nodes. A `bystander` has a long run on a fifth node. Returns the longest
-/// that one of the wide points waited.
-fn wait_of_wide_points(bystander: bool) -> u64 {
+/// `WIDE_SECONDS`, which need nearly all the memory of all four nodes. A `bystander` has a long run on a fifth node, which
+/// is a fit's if that `is_seen`. Returns the longest that one of the wide points waited.
+fn wait_of_wide_points([bystander, is_seen]: [bool; 2]) -> u64 {
     const WIDE_SECONDS: u64 = 100;
     let (mut history, zero, mut nodes) =
         (History::default(), Instant::now(), nodes(4 + u64::from(bystander)));
@@ -590,6 +590,10 @@ fn wait_of_wide_points(bystander: bool) -> u64 {
         }
         longest = longest.max(tick.saturating_sub(asked[4]) * fits[4].jobs.len() as u64);
         let mut queues = Vec::from_iter(fits.iter().filter(|it| asked[it.fit as usize] <= tick).cloned());
+        if is_seen {
+            queues.push(point(5, 1, 1));
+            occupy(&mut nodes.clone()[4..], queues.last_mut().unwrap(), 1, 4 * GIB);
+        }
         history.complete(&mut queues, |_| true, zero + Duration::from_millis(100 * tick));
         for decision in admit(nodes.clone(), &Absent::default(), queues, &Cuts::new()) {
             let Decision::Start { place: (fit, _), gang, memory, .. } = decision else {
@@ -609,7 +613,7 @@ fn wait_of_wide_points(bystander: bool) -> u64 {
 
 #[test]
 fn short_points_pass_a_wide_one_only_for_a_few_of_their_own_lengths() {
-    let waits = [false, true].map(wait_of_wide_points);
+    let waits = [[false, false], [true, false], [true, true]].map(wait_of_wide_points);
     assert!(waits.iter().all(|&seconds| seconds <= 20), "{waits:?}");
 }
 
@@ -758,10 +762,11 @@ fn a_place_among_each_nodes_runs_is_kept_for_a_gang_that_waits() {
     assert_eq!([[16, 14], [16, 15], [15, 15]].map(decide), [vec![(1, 1)], vec![], vec![(0, 2)]]);
 }
 
-/// Six analysts have gangs of 41 on 250 nodes, of this `age`. Returns how many are recalled, and the widths of those that start.
-fn after_a_split(age: u64, is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usize>) {
+/// Six analysts have gangs of 41 on 250 nodes, of this `age` and so many `seconds` of work. Returns how many are recalled, and the widths of those that start.
+fn after_a_split([age, seconds]: [u64; 2], is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usize>) {
     let mut nodes = nodes(250);
-    let mut queues = Vec::from_iter((0..6).map(|fit| Queue { owner: fit, ..begun(sized(fit, 110, 60, 99)) }));
+    let mut queues =
+        Vec::from_iter((0..6).map(|fit| Queue { owner: fit, ..begun(sized(fit, seconds, 60, 99)) }));
     for ((queue, gang), run) in queues.iter_mut().zip(nodes.chunks_mut(41)).zip(1..) {
         occupy(gang, queue, run, GIB);
         (queue.running[0].age, queue.submitted) = (age, 9);
@@ -779,15 +784,16 @@ fn after_a_split(age: u64, is_silent: impl Fn(usize) -> bool) -> (usize, Vec<usi
 #[test]
 fn young_runs_start_again_on_their_shares_of_what_a_split_leaves() {
     for is_silent in [|nth| nth % 2 == 0, |nth| nth % 16 < 8, |nth| nth % 41 < 4 + 6 * (nth / 41)] {
-        let (recalled, widths) = after_a_split(7_000, is_silent);
+        let (recalled, widths) = after_a_split([7_000, 250], is_silent);
         assert!(recalled == 6 && widths.len() == 6 && widths.iter().all(|&it| it >= 18), "{widths:?}");
     }
 }
 
 #[test]
-fn old_runs_await_the_eviction_and_the_loss_of_a_rack_is_repaired() {
-    assert_eq!(after_a_split(60_000, |nth| nth % 2 == 0), (0, vec![]));
-    assert_eq!(after_a_split(7_000, |nth| nth % 16 == 0), (0, vec![]));
+fn old_or_long_runs_await_the_eviction_and_the_loss_of_a_rack_is_repaired() {
+    assert_eq!(after_a_split([5_000, 2_000], |nth| nth % 2 == 0), (0, vec![]));
+    assert_eq!(after_a_split([60_000, 250], |nth| nth % 2 == 0), (0, vec![]));
+    assert_eq!(after_a_split([7_000, 250], |nth| nth % 16 == 0), (0, vec![]));
 }
 
 #[test]
@@ -798,4 +804,80 @@ fn work_that_starts_again_has_its_whole_share_though_others_use_some_of_it() {
     let mut again = Queue { owner: 2, ..begun(sized(2, 110, 60, 99)) };
     again.jobs[0].demand.takes_shares = true;
     assert_eq!(widths(nodes, vec![other, again]), [20]);
+}
+
+#[test]
+fn first_points_that_are_under_way_take_no_nodes_from_a_second_one() {
+    let (mut nodes, mut queues) = (nodes(12 * 41), Vec::new());
+    for (fit, gang) in (0..12).zip(nodes.chunks_mut(41)) {
+        let last_gang = gang.iter().map(|node| node.peer.id).collect();
+        let work = if fit == 0 { sized(fit, 100, 22, 45) } else { sized(fit, 250, 45, 90) };
+        queues.push(Queue { owner: fit, last_gang, submitted: 1 + u64::from(fit == 0), ..work });
+        if fit > 0 {
+            occupy(gang, &mut queues[fit as usize], fit, GIB);
+        }
+    }
+    assert_eq!(widths(nodes, queues), [41]);
+}
+
+#[test]
+fn a_wide_gang_takes_the_nodes_of_fits_that_stay_away_only_once_a_fault_is_some_time_past() {
+    let (mut history, began) = (History::default(), Instant::now());
+    let mut width_after = |seconds| {
+        let (last_gang, submitted) = (Vec::from_iter(0..41), 9 + seconds);
+        let mut queues = vec![Queue { last_gang, submitted, ..sized(1, 110, 60, 99) }];
+        history.complete(&mut queues, |_| true, began + Duration::from_secs(seconds));
+        widths(nodes(82), queues)
+    };
+    assert_eq!([0, 10, 30].map(&mut width_after), [[41], [41], [82]]);
+}
+
+#[test]
+fn a_long_run_on_crowded_cores_is_not_taken_to_be_nearly_done() {
+    let yields = |core_share| {
+        let (mut history, mut nodes, mut long) = (History::default(), nodes(1), sized(1, 60, 1, 1));
+        occupy(&mut nodes, &mut long, 1, GIB);
+        (long.running[0].age, nodes[0].core_share) = (60_000, core_share);
+        history.complete(&mut vec![long], |_| true, Instant::now() + Duration::from_secs(60));
+        history.warm(&mut nodes);
+        !nodes[0].yielding.is_empty()
+    };
+    assert_eq!([1.0, 0.15].map(yields), [false, true]);
+}
+
+#[test]
+fn a_lost_members_work_goes_to_those_that_have_room_for_it() {
+    let heirs = |tight: &[usize]| {
+        let demand = Demand { bytes: 24 * GIB, ..Demand::default() };
+        let (mut nodes, tenant) = (nodes(12), Tenant { run: 1, owner: 1, memory: footprint(&demand, 12) });
+        nodes.iter_mut().for_each(|node| node.runs.push(tenant));
+        tight.iter().for_each(|&place| nodes[place].occupied = 4 * GIB - tenant.memory);
+        let damaged = Damaged {
+            tenant,
+            dataset: 1,
+            gang: (0..12).map(|id| Some(id).filter(|&id| id != 5)).collect(),
+            width: 12,
+            handovers: Vec::new(),
+            demand,
+            eligible: Vec::new(),
+            is_patient: false,
+        };
+        let [Decision::HandOver { handover, .. }] = &appoint_heirs(vec![damaged], &mut nodes)[..] else {
+            panic!()
+        };
+        handover.heirs[..3].to_vec()
+    };
+    assert_eq!([heirs(&[]), heirs(&[4, 7])], [[4, 6, 3], [6, 3, 2]]);
+}
+
+#[test]
+fn a_young_wide_run_that_has_lost_a_third_of_its_members_is_not_repaired() {
+    let starts_again = |evicted: usize, late: usize| {
+        let (mut nodes, mut queue) = (nodes(250), sized(1, 110, 60, 99));
+        occupy(&mut nodes[..41], &mut queue, 1, GIB);
+        nodes[..late].iter_mut().for_each(|node| node.answering = false);
+        !to_start_again(&[queue], &nodes[evicted..]).is_empty()
+    };
+    assert!(starts_again(20, 20) && starts_again(1, 20));
+    assert!(!starts_again(3, 3) && !starts_again(0, 20));
 }
