@@ -39,4 +39,7 @@
 | Before | 23.1 and 23.9 s | 12 and 11 | chosen again |
 | After | 7.5 and 8.9 s | 12 and 12 | kept |
 
-An evaluation that starts again before the eviction has no `nodes_lost` in its report.
+**On 249 machines our first version missed the aim,** with waits of 16 to 76 s, though all six fits kept their predictors. The leader had meanwhile learnt to evict a clean split after one failure timeout, in several steps.
+So a third of the members were never silent at once, and five runs were repaired. The one that started afresh ran for 6 s. Hence the rule for a run that has lost a third.
+
+An evaluation that starts again before the eviction counts only some of its lost members in `nodes_lost`, or none.
