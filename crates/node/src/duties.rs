@@ -524,13 +524,14 @@ async fn store_apart(node: &Node, run: &Run, mut answer: Answer) -> Option<(Arc<
         node.variances.store(&node.ledger, &run.dataset, variances).await;
     }
     if let Some(timeline) = answer.trace.take() {
-        apart.trace = node.traces.keep(run.run, timeline, node.datasets.draft()).await;
+        apart.trace = node.traces.keep(run, timeline, node.datasets.draft()).await;
     }
     let answer = Arc::new(answer);
     if answer.prediction.is_some()
         && records::attempt(&run.attempt).is_some_and(|it| !it.request().predicts_little())
     {
-        apart.map = Some(persevere(node, run.run, |_| maps::store(node, run, answer.clone())).await?);
+        let store = |_| node.datasets.outlasting_full_disks(maps::store(node, run, answer.clone()));
+        apart.map = Some(persevere(node, run.run, store).await?);
     }
     Some((answer, apart))
 }
