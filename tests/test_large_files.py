@@ -19,7 +19,8 @@ def test_twenty_million_rows_are_accepted_without_being_held(tmp_path):
         assert answer["n"] == 20_000_000 and peak_memory(cluster) < 8 * answer["n"]
 
 
-def test_a_long_file_reaches_a_whole_gang_as_numbers_and_gives_the_same_answer(tmp_path):
+def test_a_long_file_reaches_a_whole_gang_as_numbers_and_gives_the_same_answer(tmp_path, monkeypatch):
+    monkeypatch.setenv("CHOLLA_LOG", "info,openraft=off,node::datasets::files=debug")
     header, *rows = sites(1500).splitlines()
     notes = b",".join([b"n" * 4000] * 50)
     padded = b"\n".join([header + b",note" * 50, *(row + b"," + notes for row in rows)])
