@@ -29,6 +29,18 @@ And a corner that could use only a quarter of the promise stayed unmoved at 1,20
 **Cost.** One point of a Hessian takes 21 more attempts for four parameters, and 111 for ten. Central first differences from a pool can look like such a row, and then pay that near the peak.
 The points of a grid with steps under 1.4e-3 near the peak wait for each other.
 
-**What stays.** Away from the peak, over steps under 1e-5, or without a gradient, second differences are still Fisher's or noise.
+## Other coordinates
 
-**Test.** `fits/second_differences_give_wrong_standard_errors`.
+The independent testing of the clients searched on the sill and the nugget's share, or on the practical range. `nlm` then gave 0.26 to 1.6 times the true standard errors, or NaN, in 8 runs of 18.
+One step there moves two parameters, and only rectangles along single ones were found. A row may now have any direction, and a parallelogram counts if one side is the step of the latest row. Both forms now give 1.00.
+To take any parallelogram lost, by reasoning: the central differences at two near iterates of `optim` make them, and so does a simplex in two parameters, and each would pay for a curvature.
+It costs some microseconds for each of the 64 recent points. A line search that doubles a small step at the peak now pays for a curvature in any direction, and not only along one parameter.
+
+## Shorter steps
+
+That testing also suspected steps under 1e-5, where the manual promised Fisher's information. An even step of 1e-6 is 1e-5 of a nugget of 0.1, so one stencil had both kinds of curvature: its standard errors were 1.5 to 2.5 times those of double precision.
+Sides may now be as short as 1e-7, below which the rounding of the log-likelihood swamps a second difference even in double precision. The cost is that central first differences of 6e-6 can look like a row, if their centre is sent between their ends. They then pay for a curvature at the peak.
+
+**What stays.** Away from the peak, over steps under 1e-7, or without a gradient, second differences are still Fisher's or noise.
+
+**Tests.** `fits/second_differences_give_wrong_standard_errors`, `fits/second_differences_in_other_coordinates_give_wrong_standard_errors`, `fits/short_second_differences_mix_two_curvatures`, and those in `second.rs`.

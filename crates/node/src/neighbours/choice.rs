@@ -5,6 +5,7 @@ use covariance::{Model, Role};
 use itertools::{Itertools, izip};
 use likelihood::Gradient;
 
+use super::second::Row;
 use crate::records::Asked;
 
 /// Points are neighbours within this [distance]. Over a longer step the noise is small beside the change.
@@ -12,7 +13,7 @@ const REACH: f64 = 3e-4;
 /// Over a step this short, a gradient predicts the change far better than the noise allows it to be measured.
 pub const SHORT_STEP: f64 = 1e-5;
 /// Over a step this short, noise swamps the change.
-const TINY_STEP: f64 = 1e-7;
+pub const TINY_STEP: f64 = 1e-7;
 /// A finite difference changes one parameter, or two if the other end is a step too, as it can be in a pool of workers.
 const MOST_CHANGED: usize = 2;
 /// A gradient serves any step within this [distance by its information](distance_by). The slope that it predicts there is off
@@ -46,6 +47,8 @@ pub struct Earlier {
     pub gradient: Known,
     /// The places of the parameters that it has the curvature by, or is expected to.
     pub curvature: Vec<usize>,
+    /// Any that it ends.
+    pub row: Option<Row>,
     /// If it has not ended: the last evaluation whose gradient decides whether those expectations are right, perhaps itself.
     pub hangs_on: Option<u64>,
 }
@@ -85,6 +88,7 @@ impl Earlier {
         };
         Self {
             seq,
+            row: point.row(before),
             point,
             base: tie.map(|it| it.base),
             gradient: Known::Expected(places),

@@ -146,7 +146,7 @@ pub async fn of(
         Neighbours { point, tie: None, corners: None, doubt: None, answers: BTreeMap::new(), is_alone: true };
     let point = &found.point;
     // The outcomes of earlier points are read only if their requests show that it may have neighbours.
-    if !recent.iter().any(|(_, it)| point.reaches(it) || point.may_share_a_difference(it)) {
+    if !recent.iter().any(|(_, it)| point.reaches(it) || point.may_share_a_side(it)) {
         return Ok(Some(found));
     }
     let expected = in_view(&recent, &BTreeMap::new());
@@ -199,8 +199,8 @@ fn in_view(recent: &[(u64, Point)], outcomes: &BTreeMap<u64, Option<Saved>>) -> 
             Some(Some(saved)) => {
                 let gradient = Known::Saved(saved.any_gradient().cloned());
                 let curvature = saved.curvature.as_ref().map(|it| it.parameters.clone()).unwrap_or_default();
-                let base = saved.report.smoothed_from;
-                earlier.push(Earlier { seq, point, base, gradient, curvature, hangs_on: None });
+                let (base, row) = (saved.report.smoothed_from, point.row(&earlier));
+                earlier.push(Earlier { seq, point, base, gradient, curvature, row, hangs_on: None });
             }
         }
     }

@@ -41,7 +41,7 @@ impl Answered {
     /// The answer to save if it completes a second difference with the answers `beside` it and the `opposite` one, which is
     /// evaluation `seq`. It then has that of the curvature of `source`, unless the move would be too long.
     pub fn completing(self, seq: u64, ([a, b], opposite): ([&Self; 2], &Self), source: &Self) -> Saved {
-        let sides = changed(&opposite.point.model, &self.point.model);
+        let sides = [a, b, opposite].map(|it| changed(&it.point.model, &self.point.model)).concat();
         let moved = source.saved.curvature.as_ref().filter(|it| covers(&it.parameters, &sides)).and_then(
             |curvature| {
                 let height = |it: &Self| height(curvature, &offsets(&source.point.model, &it.point.model));
