@@ -18,8 +18,11 @@
 **Two faults of the first version** were found by the independent testing of the clients. It had dropped that table, so parts that were put in other units before `rbind()`, or saved by an earlier version, got half their error.
 And its bytes were four bits and their complement, which are the multiples of 15. A shift turns one into another, so a single prediction to which 1 had been added was refused.
 
+**A third** was found by that testing too. After `terra::aggregate()` by 2 or 4, one prediction was refused as several: a mean of signed draws often ends in 0001 again, with other high bits.
+Four bits of each draw's second byte now depend on its third and fourth, so a computed number passes only by chance. To count a signature only if many rows share it lost: each of some joined single points has its own.
+
 **Left.** Arithmetic on the draws, a CSV file or single precision wipes the signature. Such rows are refused only if the package's own `rbind()` has seen them joined. With under eight draws a signature is shorter: with one, a sixteenth of all pairs of parts share theirs.
 
-**Cost.** Eight draws move by under 6e-14 of their size.
+**Cost.** Eight draws move by under 1e-12 of their size.
 
-**Tests.** `tests/bugs/clients/r_halves_the_error_of_a_region_over_joined_sf_predictions.py`, `r_misjudges_regions_of_draws_that_were_computed_with.py` and `r_misjudges_regions_over_predictions_that_other_packages_have_joined.py`.
+**Tests.** `tests/bugs/clients/r_halves_the_error_of_a_region_over_joined_sf_predictions.py`, `r_refuses_regions_of_one_prediction_on_a_coarser_raster.py`, `r_misjudges_regions_of_draws_that_were_computed_with.py` and `r_misjudges_regions_over_predictions_that_other_packages_have_joined.py`.

@@ -1,6 +1,6 @@
 # Draws are joint only within one evaluation, so no region may span rows of several. Other packages drop attributes when
 # they join points, tables or tiles. So each row bears its evaluation's *signature* in the last byte of its first draws,
-# which moves those by under 6e-14 of their size.
+# which moves those by under 1e-12 of their size.
 # See journal/bugs/r-halves-the-error-of-a-region-over-joined-sf-predictions.md for the options that lost.
 
 SIGNED_DRAWS <- paste0("draw", 1:8)
@@ -11,13 +11,19 @@ SIGNS <- as.raw(16 * 0:15 + 1)
 # A column for each number, with the least significant first.
 as_bytes <- function(numbers) matrix(writeBin(as.double(numbers), raw(), endian = "little"), 8)
 
+# Four bits for each number, from the third and fourth of its `bytes`. The second holds them. A mean of signed numbers
+# often ends in 0001 again, but seldom has these right.
+check_bits <- function(bytes) (as.integer(bytes[3, ]) + 256 * as.integer(bytes[4, ]))^2 %% 65521 %% 16
+
 # The `draws` of one evaluation, with a signature that is made from them.
 signed <- function(draws) {
   digest <- as.integer(as_bytes(sin(sum(draws[[1]], na.rm = TRUE)))[1:4])
   signs <- stats::setNames(SIGNS[c(digest %% 16, digest %/% 16) + 1], SIGNED_DRAWS)
   for (name in intersect(SIGNED_DRAWS, names(draws))) {
     bytes <- as_bytes(draws[[name]])
-    bytes[1, is.finite(draws[[name]]) & draws[[name]] != 0] <- signs[[name]]
+    has_digits <- is.finite(draws[[name]]) & draws[[name]] != 0
+    bytes[1, has_digits] <- signs[[name]]
+    bytes[2, has_digits] <- as.raw(as.integer(bytes[2, ]) %/% 16 * 16 + check_bits(bytes))[has_digits]
     draws[[name]] <- readBin(c(bytes), "double", ncol(bytes), endian = "little")
   }
   draws
@@ -27,7 +33,9 @@ signed <- function(draws) {
 signatures <- function(table) {
   found <- double(nrow(table))
   for (name in intersect(SIGNED_DRAWS, names(table))) {
-    found <- 16 * found + match(as.integer(as_bytes(table[[name]])[1, ]), as.integer(SIGNS))
+    bytes <- as_bytes(table[[name]])
+    found <- 16 * found + match(as.integer(bytes[1, ]), as.integer(SIGNS))
+    found[as.integer(bytes[2, ]) %% 16 != check_bits(bytes)] <- NA
   }
   if (is_chance(found, sum(SIGNED_DRAWS %in% names(table)))) found + NA else found
 }
