@@ -47,6 +47,7 @@ def save(fit: Fit, path: str | PathLike[str]) -> None:
         for name, column in data.frame.items()
         if not is_numeric_dtype(column) and is_numeric_dtype(levels := _levels(column))
     ]
+    described["ordered_factors"] = [name for name, it in data.frame.items() if getattr(it.dtype, "ordered", False)]
     frame = data.frame.rename(columns=str)
     # Nor can it hold the intervals of `pandas.cut`. Their text matches those of new sites just as well.
     for name, column in frame.select_dtypes("category").items():
@@ -109,13 +110,16 @@ def load(path: str | PathLike[str], *, cluster: Cluster | None = None) -> Fit:
     spec, axes = Spec(**described["model"]), Axes(**described["axes"] | {"names": tuple(described["axes"]["names"])})
     frame, sites = frame.set_axis(described["columns"], axis=1), sites.set_axis(list(axes.names), axis=1)
     frame.index = sites.index
+    marks = Marks(**described.get("marks", {}))
+    # Earlier files do not say. An order that a factor never had changes nothing, unless it is that of the replicates.
+    ordered = described.get("ordered_factors", [name for name in frame if name != marks.replicate])
     for name, levels in described.get("numbered_factors", []):
-        frame[name] = pd.Categorical(frame[name], levels)
+        frame[name] = pd.Categorical(frame[name], levels, ordered=name in ordered)
     terms = choose_terms(Source(frame), spec.value, spec.covariates, spec.intercept)
     # The terms that a dot stands for come in the order of the columns, which the saved ones need not have.
     centre = dict(zip(described["fit"].get("scale", ()), described.get("scale_centre", ()), strict=True))
     spread = Spread(spec.scale, frame, centre) if spec.scale else None
-    data = Data(frame, sites, axes, terms, Marks(**described.get("marks", {})), spread)
+    data = Data(frame, sites, axes, terms, marks, spread)
     data.given_names = described.get("given_names", ())
     if data.sent_covariates != (fitted := described["fit"].get("mean", {}).get("covariates", [])):
         raise InvalidInput(
