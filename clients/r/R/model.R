@@ -61,7 +61,7 @@ new_model <- function(formula, data, coords, geographic, reml, crs, marks, centr
   marked <- read_marks(marks, located$data)
   with_kinds <- with_own_kinds(marks, located$data, read, as_spelt, given)
   if (!identical(with_kinds, located$data)) marked["nugget_by"] <- read_marks(marks["nugget_by"], with_kinds)
-  replicates <- rising_labels(marked[["replicate"]])
+  replicates <- rising_labels(marked[["replicate"]])$labels
   dated <- has_dates(marked)
   zone <- zone_of(marked[["time"]])
   groups <- unique(stats::na.omit(as_labels(marked[["effects"]])))

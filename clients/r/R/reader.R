@@ -178,14 +178,16 @@ match_labels <- function(labels, levels, may_be_new = FALSE) {
   replace(places, places == 0, NA)[match(labels, different)]
 }
 
-# The different labels of a column, in rising order. A screening takes replicates in that order.
+# The different labels of a column, in rising order, and whether that `is_known` or only the order of their letters.
 rising_labels <- function(column) {
+  known <- function(labels) list(labels = labels, is_known = TRUE)
   labels <- unique(stats::na.omit(as_labels(if (is.ordered(column)) sort(column) else column)))
-  if (!is.character(labels)) return(sort(labels))
-  if (is.ordered(column) || length(labels) < 2) return(labels)
+  if (!is.character(labels)) return(known(sort(labels)))
+  if (is.ordered(column) || length(labels) < 2) return(known(labels))
   described <- function(cells) list(spellings = I(as_utf8(cells)), are_numbers = FALSE)
   match <- list(labels = described(labels[1]), levels = described(labels))
   answer <- ask_reader(list(frame = list(rows = 0), match = match))
   # A cluster of an earlier release gives none.
-  if (is.null(answer[["order"]])) labels else labels[unlist(answer$order) + 1]
+  if (is.null(answer[["order"]])) return(known(labels))
+  list(labels = labels[unlist(answer$order) + 1], is_known = !isFALSE(answer[["is_ordered"]]))
 }

@@ -56,6 +56,15 @@ cholla_validate <- function(fit, folds = NULL, groups = NULL, blocks = NULL, lev
   if (!is.null(fold) && length(screening)) invalid("`screen` leaves out each row alone, and so takes no folds")
   fit$cautions <- warnings_of(fit, cluster)
   if (!is.null(fold)) return(as_validation(fit, hold_out(fit, fold, cluster, progress), fold, level, cluster, by, places))
+  if (length(screening) && length(model[["replicates"]])) {
+    # A screening takes replicates in the order of their numbers, which in a fit of an earlier release is that of their first rows.
+    use_reader(cluster, as.list(model[["reading"]]))
+    column <- model[["shown_marks"]][["replicate"]]
+    order <- rising_labels(if (is.ordered(column)) column else model$replicates)
+    numbers <- model$columns[[MARKS[["replicate"]]]]
+    model$columns[[MARKS[["replicate"]]]] <- as.double(match(model$replicates[numbers], order$labels))
+    if (!order$is_known) screening$unordered_replicates <- TRUE
+  }
   singly <- run_kriging(fit, model, NULL, screening, cluster, progress)
   validation <- as_validation(fit, gaussian_part(singly), NULL, level, cluster, by, places)
   validation$rows$flagged <- singly[["flagged"]]

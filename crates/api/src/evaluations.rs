@@ -138,6 +138,11 @@ pub struct NewEvaluation {
     /// Let new sites have labels that the data lacks, as those of a fold may. Each is a further independent replicate.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub new_replicates: bool,
+    // Keeps a screening from taking `April` for the month before `August`. Off, since labels mostly have an order. Turn it
+    // on where they have none, as the clients do. See journal/bugs/screening-by-letters.md.
+    /// With `screen`: the labels of the replicates do not give their order in time, so no stretch spans two of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unordered_replicates: bool,
     /// For anisotropy with `lon,lat`: the longitude and latitude at which east and north are taken. The dataset's own
     /// centre unless given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -186,6 +191,7 @@ impl NewEvaluation {
             scale: model.scale_terms().map(Into::into).collect(),
             scale_centre: model.scale_centre().to_vec(),
             new_replicates,
+            unordered_replicates: false,
             centre,
         }
     }
@@ -201,6 +207,7 @@ impl NewEvaluation {
             knots: self.knots.unwrap_or(0.0),
             scale: self.scale.clone(),
             new_replicates: self.new_replicates,
+            unordered_replicates: self.unordered_replicates,
             centre: self.centre,
             checks_labels: false,
         }

@@ -135,6 +135,7 @@ impl Optimize {
             knots: self.knots.unwrap_or(0.0),
             scale: self.scale.clone(),
             new_replicates: false,
+            unordered_replicates: false,
             centre: self.centre,
         }
     }

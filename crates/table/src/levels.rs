@@ -199,24 +199,6 @@ impl Levels {
         !self.are_numbers && !self.spellings.is_empty() && self.spellings.iter().all(is_date)
     }
 
-    /// Their places in rising order: dates by time, numbers by value, and other text so that `day9` comes before `day10`.
-    pub fn order(&self) -> Vec<usize> {
-        let labels = Vec::from_iter(self.spellings.iter().map(String::as_str));
-        let (moments, values) = (instants(&labels, None).swap_remove(0), self.values());
-        let padded = |label: &str| {
-            let runs = label.chars().chunk_by(char::is_ascii_digit);
-            let of_run = |(are_digits, run): (bool, _)| {
-                format!("{:0>1$}", String::from_iter(run), 40 * usize::from(are_digits))
-            };
-            runs.into_iter().map(of_run).collect::<String>()
-        };
-        let key = |&nth: &usize| (moments[nth].map(|it| it.nanoseconds), padded(labels[nth]), labels[nth]);
-        match values {
-            Some(values) => (0..labels.len()).sorted_by(|&a, &b| values[a].total_cmp(&values[b])).collect(),
-            None => (0..labels.len()).sorted_by_cached_key(key).collect(),
-        }
-    }
-
     /// What each is worth, if they are all numbers that doubles tell apart.
     pub fn values(&self) -> Option<Vec<f64>> {
         let value = |label: &String| label.parse().ok().filter(|number: &f64| number.abs() < INEXACT);

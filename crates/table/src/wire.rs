@@ -61,6 +61,8 @@ struct Answer<'a> {
     near_miss: Option<String>,
     /// That of the levels.
     order: Option<Vec<usize>>,
+    /// Whether their labels give that order, or it is only that of their letters.
+    is_ordered: Option<bool>,
     /// What to tell the user of that label.
     near_miss_reason: Option<String>,
     rows: Option<usize>,
@@ -177,6 +179,7 @@ pub fn answer(
         });
     }
     let sent = Vec::from_iter((0..columns.len()).filter(|&column| !columns[column].unchanged));
+    let order = matching.as_ref().map(|it| it.levels.order(table.options.dates));
     let answer = Answer {
         header: table.header(),
         declared: &table.declared,
@@ -185,7 +188,8 @@ pub fn answer(
         places: places
             .map(|places| places.into_iter().map(|place| place.map_or(-1, |it| it as i64)).collect()),
         near_miss,
-        order: matching.as_ref().map(|it| it.levels.order()),
+        is_ordered: order.as_ref().map(|it| it.is_known),
+        order: order.map(|it| it.places),
         near_miss_reason,
         rows: reading.as_ref().map(|reading| reading.rows),
         passed_over: table.passed_over(),

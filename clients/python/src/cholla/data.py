@@ -289,7 +289,7 @@ def prepare(
         complete = complete_rows([frame, sites], fate)
         frame, sites, rows = frame[complete], sites[complete], np.flatnonzero(complete)
     as_read, frame = frame, spellings.chosen(frame, formulas, source, rows)
-    marks = marks.in_order(frame, source.reader).with_own_kinds(as_read, frame)
+    marks = marks.in_order(frame, source.reader)[0].with_own_kinds(as_read, frame)
     data = Data(frame, sites, found, terms, marks, spread)
     # Not in `Data`, for a fit that was saved with such a term must still be loaded.
     dated = [name for name in frame.select_dtypes(["datetime", "datetimetz"]) if name in typed]

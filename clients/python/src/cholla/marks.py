@@ -44,13 +44,14 @@ class Marks:
     replicate_order: Sequence[int] = ()
     own_kinds: Sequence[tuple[str, str]] = ()
 
-    def in_order(self, data: pd.DataFrame, reader: Reader) -> "Marks":
-        """The same with the `data`'s replicates in rising order, in which a screening takes them."""
+    def in_order(self, data: pd.DataFrame, reader: Reader) -> tuple["Marks", bool]:
+        """The same with the `data`'s replicates in rising order, in which a screening takes them. And whether they have one."""
         if self.replicate is None:
-            return self
+            return self, True
         labels = data[self.replicate].drop_duplicates()
-        has_order = labels.dtype.kind in "biufM" or getattr(labels.dtype, "ordered", False)
-        return replace(self, replicate_order=tuple(labels.array.argsort().tolist() if has_order else reader.order(labels.tolist())))
+        has_order = labels.dtype.kind in "biufmM" or getattr(labels.dtype, "ordered", False)
+        order, is_known = (labels.array.argsort().tolist(), True) if has_order else reader.order(labels.tolist())
+        return replace(self, replicate_order=tuple(order)), is_known
 
     def with_own_kinds(self, as_read: pd.DataFrame, data: pd.DataFrame) -> "Marks":
         """The same for `data` that formulas have respelt. Nuggets are numbered by their labels, so those stay `as_read`."""

@@ -704,7 +704,8 @@ class Model:
         model = self._with_terms_of(parameters)
         sites, (request, cautions) = self._data.sites, model._request_for_map(parameters, "mixed")
         if screen:
-            request |= {"screen": 4 if screen is True else screen}
+            model, is_ordered = model._with_replicates_in_order()
+            request |= {"screen": 4 if screen is True else screen} | ({} if is_ordered else {"unordered_replicates": True})
         labels = None if groups is None else self._labels(groups)
         dealt, places = deal(sites, folds, labels, blocks, seed)
         scored_by = None if by is None else self._labels(by)
@@ -720,6 +721,16 @@ class Model:
             return found._examined(scored_by, places)
 
         return replace(located(rows, places), by_site=None if by_site is None else located(by_site, None))
+
+    def _with_replicates_in_order(self) -> tuple[Self, bool]:
+        """One that an earlier release saved numbers them by their first rows. Also says whether they have an order."""
+        data = copy.copy(self._data)
+        data.marks, is_ordered = data.marks.in_order(data.frame, Reader(self.cluster, self._spec.reading or {}))
+        if list(data.marks.replicate_order) == list(self._data.marks.replicate_order):
+            return self, is_ordered
+        model = self._assemble(data, self._spec, self.cluster)
+        model._table = self._table
+        return model, is_ordered
 
     def _labels(self, groups: str | ArrayLike) -> "pd.Series[Any]":
         """One for each row that was kept."""

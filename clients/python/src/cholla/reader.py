@@ -81,10 +81,13 @@ class Reader:
             raise InvalidInput(f"{label!r} {reason}")
         return list(answer["places"])
 
-    def order(self, levels: Sequence[Any]) -> list[int]:
-        """The places of some levels in rising order. A cluster of an earlier release leaves them as they are."""
+    def order(self, levels: Sequence[Any]) -> tuple[list[int], bool]:
+        """The places of some levels in rising order, and whether that is more than the order of their letters.
+
+        A cluster of an earlier release leaves them as they are.
+        """
         answer = self.ask({"frame": {}, "match": {"labels": _levels([]), "levels": _levels(levels)}})
-        return list(answer.get("order", range(len(levels))))
+        return list(answer.get("order", range(len(levels)))), answer.get("is_ordered", True)
 
 
 def options_of(missing: Codes, reading: Mapping[str, str] | None) -> dict[str, Any]:

@@ -92,6 +92,11 @@ impl MarkedSites {
         ranks
     }
 
+    /// Whether [those ranks](Self::replicate_ranks) are the order in time.
+    pub fn has_ordered_replicates(&self) -> bool {
+        !self.schema.marks.unordered_replicates
+    }
+
     /// New sites may lack the labels that the data has. Each site is then a level of its own.
     pub(super) fn group(&self, row: usize) -> Group {
         self.groups.as_ref().map_or_else(|| Group::Site(self.site(row)), |all| Group::Label(all[row]))

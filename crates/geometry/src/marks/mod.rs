@@ -62,6 +62,8 @@ pub struct Marks {
     pub scale: Vec<String>,
     /// Whether new sites may be of replicates that the data lacks.
     pub new_replicates: bool,
+    /// Whether the labels of the replicates say nothing of their order in time.
+    pub unordered_replicates: bool,
     /// For anisotropy on the sphere; that [of the dataset](Centre::of) unless given.
     pub centre: Option<Centre>,
     /// Whether to refuse different labels that would be read as one, such as `2021.1` and `2021.10`.

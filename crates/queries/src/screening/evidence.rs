@@ -152,7 +152,8 @@ impl<'a> Evidence<'a> {
 
     /// Whether these places of a sensor may be a fault: a single row, or all rows of some times.
     fn is_stretch(&self, sensor: usize, places: &Range<usize>) -> bool {
-        places.len() == 1 || [places.start, places.end].into_iter().all(|it| self.series.is_edge(sensor, it))
+        let has_edges = || [places.start, places.end].into_iter().all(|it| self.series.is_edge(sensor, it));
+        places.len() == 1 || has_edges() && self.series.is_unbroken(sensor, places)
     }
 
     /// The variance for a whole sensor, or for over [`LONGEST`] of its rows. Nothing for any other stretch.
@@ -268,7 +269,7 @@ impl<'a> Evidence<'a> {
                 let with_variance =
                     |(places, sum)| self.of_long(sensor, &places).map(|it| (places, [sum, it]));
                 let long =
-                    own.clone().flat_map(cut_at).filter(|it| self.is_stretch(sensor, &it.0)).chain(between);
+                    own.clone().flat_map(cut_at).chain(between).filter(|it| self.is_stretch(sensor, &it.0));
                 suspects.extend(strongest(long.filter_map(with_variance).map(suspect)));
             }
         }

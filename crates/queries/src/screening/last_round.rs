@@ -137,6 +137,13 @@ impl Screening {
                 first + 1
             ));
         }
+        if series.lacks_an_order() {
+            left_out.warnings.push(
+                "the labels of the replicates do not give their order in time, so a sensor that was off in some of them may \
+                 be flagged in all, or in none; label them with numbers or dates, or say which of day and month is first"
+                    .into(),
+            );
+        }
         if self.stage == Stage::OnMendedRows {
             left_out.warnings.push(
                 "the flagged rows could not be set aside, so the variances beside them are too small; drop them and validate again"

@@ -113,6 +113,21 @@ impl<'a> Series<'a> {
         place == own.start || place == own.end || self.compare_moments(place - 1, place).is_ne()
     }
 
+    /// Whether these places of a `sensor` are known to follow each other in time, or are all that it has.
+    pub fn is_unbroken(&self, sensor: usize, places: &Range<usize>) -> bool {
+        self.marked.has_ordered_replicates()
+            || places.is_empty()
+            || *places == self.sensors[sensor]
+            || self.moment_at(places.start).0 == self.moment_at(places.end - 1).0
+    }
+
+    /// Whether some sensor would have stretches over several replicates, if those had an order.
+    pub fn lacks_an_order(&self) -> bool {
+        let replicates =
+            |own: &Range<usize>| own.clone().map(|place| self.moment_at(place).0).dedup().count();
+        !self.marked.has_ordered_replicates() && self.sensors.iter().any(|own| replicates(own) > 2)
+    }
+
     pub fn level_at(&self, place: usize) -> u32 {
         self.levels[self.rows[place]]
     }

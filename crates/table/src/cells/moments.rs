@@ -65,6 +65,12 @@ pub fn parse(text: &str, order: Dates, has_stated: bool) -> Option<Moment> {
     rest.0.is_empty().then_some(Moment { offset, needs_order, days: u8::from(!has_clock), ..moment })
 }
 
+/// The start of a month that is written with its whole year, as `Jan 2015`, `01/2015` or `2015-01`.
+pub fn month(text: &str) -> Option<Moment> {
+    let with_its_first_day = [format!("1 {text}"), format!("{text} 1")];
+    with_its_first_day.iter().filter_map(|date| parse(date, Dates::Dmy, false)).find(|it| it.days == 1)
+}
+
 /// Whether a text is a date and nothing more.
 pub fn is_bare_date(text: &str, order: Dates) -> bool {
     let mut rest = Rest(text);

@@ -45,6 +45,7 @@ enum Kind {
     Replicate {
         levels: Levels,
         values: Option<Vec<f64>>,
+        is_ordered: bool,
     },
     /// Each level has a nugget, and becomes the number of that.
     Ranked(Levels),
@@ -113,6 +114,11 @@ impl Column {
         &self.wanted.name
     }
 
+    /// Whether it has replicates whose labels do not give their order.
+    pub fn lacks_an_order(&self) -> bool {
+        matches!(self.kind, Kind::Replicate { is_ordered: false, .. })
+    }
+
     /// Takes its kind, and any levels, from the data's complete rows. In a mean that has no constant term so far, each
     /// level of a factor gets a coefficient.
     pub fn learn(
@@ -120,6 +126,7 @@ impl Column {
         cells: &Cells,
         has_constant: &mut bool,
         terms: &super::Terms,
+        dates: Option<table::Dates>,
     ) -> Result<(), Error> {
         let Some(mut levels) = cells.levels_in_use() else {
             match self.wanted.uses[0] {
@@ -142,8 +149,10 @@ impl Column {
             return Ok(());
         } else if self.wanted.uses == [Use::Replicate] {
             // A screening takes replicates in the order of their numbers.
-            levels.spellings = levels.order().into_iter().map(|nth| levels.spellings[nth].clone()).collect();
-            self.kind = Kind::Replicate { values: levels.values().filter(|_| !self.is_open), levels };
+            let table::Order { places, is_known } = levels.order(dates);
+            levels.spellings = places.into_iter().map(|nth| levels.spellings[nth].clone()).collect();
+            let values = levels.values().filter(|_| !self.is_open);
+            self.kind = Kind::Replicate { values, levels, is_ordered: is_known };
             return Ok(());
         }
         let [least, most] = [1, MAX_COVARIATES].map(|count| count + usize::from(*has_constant));
@@ -181,7 +190,7 @@ impl Column {
             Kind::Ranked(levels) => {
                 (levels, &Some((1..=levels.spellings.len()).map(|it| it as f64).collect()))
             }
-            Kind::Replicate { levels, values } => (levels, values),
+            Kind::Replicate { levels, values, .. } => (levels, values),
         };
         let places = levels.places(cells.labels(), rows.options());
         let near_misses = levels.near_misses(cells.labels(), &places, rows.options());

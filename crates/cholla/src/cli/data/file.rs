@@ -33,7 +33,7 @@ pub struct FileOptions {
 
     /// The order of a date's parts, where the file does not tell; `none` if 20230131 is a plain number
     #[arg(long, value_name = "dmy|mdy|ymd|none")]
-    dates: Option<Dates>,
+    pub dates: Option<Dates>,
 
     /// The decimal mark, where the file does not tell
     #[arg(long, value_name = "point|comma")]

@@ -215,7 +215,8 @@ impl Data {
         for (at, (column, cells)) in columns.iter_mut().zip(&cells).enumerate() {
             // The variance is a scale's constant term.
             let mut of_scale = true;
-            column.learn(cells, if at < first_term { &mut of_scale } else { &mut has_constant }, terms)?;
+            let has_constant = if at < first_term { &mut of_scale } else { &mut has_constant };
+            column.learn(cells, has_constant, terms, options.reading.dates)?;
         }
         let longitude =
             Longitude::learn(&sites, &mut columns[first_of_scale..], &mut cells[first_of_scale..], terms);
@@ -266,6 +267,7 @@ impl Data {
             nugget_by: kinds.map(name).or(pollutants.as_ref().map(|it| it.column.source().into())),
             scale: columns[first_of_scale..first_term].iter().flat_map(Column::names).collect(),
             new_replicates: false,
+            unordered_replicates: false,
             centre: options.centre,
             checks_labels: false,
         };
@@ -361,6 +363,10 @@ impl Data {
     /// The user's names for the coordinates.
     pub fn axis_names(&self) -> Vec<String> {
         self.sites.names.clone()
+    }
+
+    pub fn has_unordered_replicates(&self) -> bool {
+        self.beside.iter().any(Column::lacks_an_order)
     }
 
     /// The cluster's names for the time, the replicate and the pollutant, where the model has them.

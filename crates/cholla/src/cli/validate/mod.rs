@@ -140,6 +140,7 @@ pub async fn run(options: Options, output: Output) -> Result<(), Failure> {
     let request = api::NewEvaluation {
         new_replicates,
         screen: options.screen,
+        unordered_replicates: options.screen.is_some() && data.has_unordered_replicates(),
         ..options.how.request(&model, &data, mean)
     };
     let mut predictor = Predictor::new(request, session.dataset.id.clone());
