@@ -14,6 +14,7 @@ Odds of a million suffice for one number, and of a thousand for a column. If the
 The thresholds are chosen, not derived. Leaving each out of 200 consecutive ids, hours or tenths of a day refuses none.
 
 **Left.** One or two rounded labels among crowded levels look just like new ids, and pass for them. A label that is rounded onto another level is that level.
+`clients/one_long_id_in_single_precision_passes_for_a_new_level` shows the first. Its file has the very bytes that a new id would give, so a refusal would also meet one sound new id in about 32.
 
 **Cost.** A sound label that spells the single of a lone level, as 2460000.2 does beside 2460000.25, is refused until `spelling keep` says that they are two.
 

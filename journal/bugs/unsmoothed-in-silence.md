@@ -33,3 +33,14 @@ If it does not, all such answers must lie on one smooth function, to about 1e-9.
 
 The lattice takes a gradient for every point, and still jumps between its cells. And it needs the same bits whatever came before, so a fit could learn nothing: at 25,000 sites, a point's answer as a fit's first and as its second differ by 1.6e-7, which is 16 in a slope.
 Double precision works, but takes the whole factor, so it is out of reach for large data. As a default for small models in workers it would pass the case, leave the bug for all others, and give a pool other bits than a loop. So the manual offers it, and the bug stays open.
+
+## One fit for a program's models, measured
+
+The key from the program and the data was then built as a trial, on 1,500 sites. It moves the fault to programs that are right today.
+
+| Errors of the slopes, as above | A fit for each model | One for all |
+|---|---|---|
+| Three workers share the steps of one search | 18 | 6e-6 |
+| Two searches have a model each, and one sends 65 points while the other is between two of its own | 6e-6 | 12 |
+
+A point looks for neighbours among the last 64 of its fit, and a pool of independent searches soon sends more than that. No window is long enough for a worker that is slow or paused.
