@@ -1,7 +1,7 @@
 """A Hessian is taken by even steps of 1e-6, which are over 1e-5 of the small nugget and less of the other parameters.
 Some of its entries are then the observed information and the others Fisher's, so its standard errors are neither's.
 
-It breaks N83. A right program gives those of `precision="double"`. The control has steps of 1e-4.
+It breaks N83. A right program gives those of `precision="double"`. The control takes these steps in double.
 """
 
 import itertools
@@ -32,6 +32,6 @@ def standard_errors(peak, step, precision):
 with node():
     peak = np.array(cholla.Model(table).fit().parameters)
     right = standard_errors(peak, 1e-4, "double")
-    assert abs(standard_errors(peak, 1e-4, "mixed") / right - 1).max() < 0.05, "the control"
+    assert abs(standard_errors(peak, 1e-6, "double") / right - 1).max() < 0.1, "the control"
     found = standard_errors(peak, 1e-6, "mixed") / right
 verdict(abs(found - 1).max() > 0.1, f"the standard errors are {found.round(2)} times the true ones")

@@ -5,7 +5,6 @@ use covariance::{Model, Role};
 use itertools::{Itertools, izip};
 use likelihood::Gradient;
 
-use super::second::Row;
 use crate::records::Asked;
 
 /// Points are neighbours within this [distance]. Over a longer step the noise is small beside the change.
@@ -51,6 +50,13 @@ pub struct Earlier {
     pub row: Option<Row>,
     /// If it has not ended: the last evaluation whose gradient decides whether those expectations are right, perhaps itself.
     pub hangs_on: Option<u64>,
+}
+
+/// An even row of three points. Its step is along one of the client's own coordinates.
+pub struct Row {
+    pub step: Vec<f64>,
+    /// Its first point, if its middle is the centre of the differences. Such a middle is asked for twice.
+    pub tip: Option<u64>,
 }
 
 /// What is known of an earlier point's gradient.

@@ -8,7 +8,7 @@ use covariance::Model;
 use itertools::{Itertools, iproduct, izip};
 use likelihood::curvature::{is_logarithmic, offsets};
 
-use super::choice::{Earlier, Point, TINY_STEP, changed};
+use super::choice::{Earlier, Point, Row, TINY_STEP, changed};
 
 /// A parallelogram's sides are at least [`TINY_STEP`] long, and at most this. A curvature serves within that distance too.
 const LONGEST_SIDE: f64 = 2e-2;
@@ -29,13 +29,6 @@ pub struct Corners {
     pub changed: Vec<usize>,
     /// The evaluation that has the curvature. With none, the point finds it.
     pub source: Option<u64>,
-}
-
-/// An even row of three points. Its step is along one of the client's own coordinates.
-pub struct Row {
-    step: Vec<f64>,
-    /// Its first point, unless that is the centre of the differences. A central row asks for its middle twice.
-    tip: Option<u64>,
 }
 
 /// An earlier point, with the step to it from a later one.
