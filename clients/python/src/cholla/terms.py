@@ -91,16 +91,28 @@ class Columns:
 
 
 class Expression:
-    """One variable of a formula, which is the only term of its `side`.
+    """One variable of a formula, which is the only term of its `side`, or a part of that.
 
     Attributes:
         strings: All that are written in it.
+        names: Those that it reads, of columns and of anything else.
     """
 
     def __init__(self, text: str, side: Any) -> None:
         self.text, self._side = text, side
         constants = (it.value for it in ast.walk(_parsed(text)) if isinstance(it, ast.Constant))
         self.strings = [it for it in constants if isinstance(it, str)]
+        self.names = {name for name, _ in _names(_parsed(text), Use.OPERAND)}
+
+    def operands(self) -> list["Expression"]:
+        """The largest parts that have a value for each row, as a method or a list has not."""
+
+        def within(node: ast.AST) -> Iterator[ast.AST]:
+            for child in ast.iter_child_nodes(node):
+                has_values = isinstance(child, ast.Name | ast.Call | ast.Compare | ast.BinOp | ast.UnaryOp | ast.Subscript)
+                yield from [child] if has_values else within(child)
+
+        return [Expression(ast.unparse(it), self._side) for it in within(_parsed(self.text))]
 
     def on(self, frame: pd.DataFrame) -> "NDArray[np.object_] | None":
         """Its values, with a row for each of the `frame`'s. Nothing if it fails."""
