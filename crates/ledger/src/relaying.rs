@@ -99,7 +99,10 @@ async fn settle(office: &dyn Leading, request: Request) -> Answer {
 
 async fn relay(context: &Context, leader: SocketAddr, request: Request) -> Option<Answer> {
     let (service, call) = (request.service(), Call { request, relay_to: Vec::new() });
-    match context.call(leader, service, &call, context.config.failure_timeout).await {
+    match context
+        .call(leader, service, &call, context.config.longest_beat() + context.config.beat() * 2)
+        .await
+    {
         Err(transport::Error::Unread) if call.request.least_format() > OLDEST_FORMAT => {
             Some(Answer::Settled(Box::new(Err(Error::UpgradeAwaited))))
         }
@@ -112,5 +115,6 @@ fn other_leader(context: &Context, voter: &Voter) -> Option<SocketAddr> {
 }
 
 fn no_leader(context: &Context) -> Answer {
-    context.held_up.lock().clone().map_or(Answer::Elsewhere(None), Answer::HeldUp)
+    let held_up = context.held_up.lock().clone();
+    held_up.or_else(|| context.hidden_trouble()).map_or(Answer::Elsewhere(None), Answer::HeldUp)
 }

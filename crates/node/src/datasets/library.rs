@@ -85,7 +85,7 @@ impl Datasets {
         let findings = Findings::at_start(&disk);
         let guarantee = Guarantee::serve(&endpoint, &ledger, &findings);
         let (first_findings, askers) = (findings.into(), Askers::serve(&endpoint));
-        let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone());
+        let (files, doubted) = Files::start(endpoint.clone(), disk, account.clone(), Some(ledger.clone()));
         let forms = TypedForms::start(endpoint.clone(), files.clone());
         super::copies::serve(&endpoint, files.clone(), forms.clone(), ledger.clone());
         let cache = Arc::new(Cache::new(account.budget.work / 4));
@@ -116,6 +116,11 @@ impl Datasets {
         }
     }
 
+    #[cfg(simulated)]
+    pub async fn save_spare(&self, file: Verified) -> std::io::Result<()> {
+        self.files.save(self.files.adopt(file).await).await
+    }
+
     pub fn is_cached(&self, hash: &Digest) -> bool {
         self.cache.hashes().contains(hash)
     }
@@ -128,7 +133,7 @@ impl Datasets {
     /// The dataset's rows, fetched if need be along with the rest of `gang`.
     pub async fn obtain(&self, dataset: &Dataset, gang: &[Peer]) -> Result<Arc<Rows>, api::Error> {
         let rows = self.rows(dataset);
-        rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang)).await.map(|()| rows.clone())
+        rows.fetch(&self.forms, dataset, (self.endpoint.me(), gang), &[]).await.map(|()| rows.clone())
     }
 
     /// Lets other nodes fetch a file that is not in the ledger, for as long as it is held.

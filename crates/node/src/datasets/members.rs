@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use transport::Endpoint;
+use transport::{Endpoint, Peer};
 
 use super::files::{File, Files};
 use super::rows::{Rows, wait_for};
@@ -56,6 +56,8 @@ pub(super) struct Excerpt {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Answer {
     NotYet,
+    /// Nor that, and so long ago this member [met a silence](watchdog::note_silence).
+    HeldUp(Duration),
     /// It was only sought, and is not here.
     Lacking,
     Failed(Unreadable),
@@ -174,7 +176,9 @@ impl Gang for Members {
         };
         loop {
             let was_led = self.asking.ledger.is_led();
-            let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]))) else {
+            let readers = self.asking.with_run(|run| neighbours(run, me))?;
+            let Err(error) = wait_for(&self.runtime, rows.fetch(&self.forms, &file, (me, &[]), &readers))
+            else {
                 break;
             };
             // An outage is waited out: the part's holders may be among the nodes that are away.
@@ -255,6 +259,7 @@ impl Asking {
             };
             match answer {
                 Answer::NotYet | Answer::Lacking => {}
+                Answer::HeldUp(ago) => watchdog::hear_of_silence(ago),
                 // This node is about to hear where that member's homes have gone.
                 Answer::Failed(Unreadable::Withdrawn) => sleep(PAUSE).await,
                 Answer::Failed(why) => return Err(why),
@@ -304,7 +309,7 @@ impl Asking {
         let answer = async {
             loop {
                 match self.keep_asking(member, &excerpt).await {
-                    Answer::NotYet => {}
+                    Answer::NotYet | Answer::HeldUp(_) => {}
                     answer => return matches!(answer, Answer::Piece { .. }),
                 }
             }
@@ -353,6 +358,12 @@ impl Asking {
         let mut assignments = self.ledger.assignments();
         while assignments.changed().await.is_ok() && self.whom_to_ask(home).is_ok_and(|now| now == was) {}
     }
+}
+
+/// The members nearest to `me`, who are the likeliest to have read the same rows in an earlier gang.
+fn neighbours(run: &Run, me: Peer) -> Vec<SocketAddr> {
+    let place = run.gang.iter().position(|&peer| peer == me).unwrap_or(0).min(run.width - 1);
+    likely_holders(run, Home::At { nth: place, count: run.width }, me.address)
 }
 
 /// The other members that may have read a record with this home, the likeliest first.
