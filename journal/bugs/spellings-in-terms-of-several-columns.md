@@ -27,7 +27,15 @@
 | Each label in many other rows | A condition that no such row meets still hides it. Not built |
 | One spelling in all of a term's columns | `(now == "Urban") & (before == "urban")` is sound in a file whose columns differ so. Not built |
 
-SEARCH
+**Measured** by a throwaway search. It drew formulas from 17 kinds of condition on four columns, and compared the means at messy new sites with those of the clean file under `spelling keep`.
+Each formula had the clean data, messy data, and that reversed, as a file or a frame. The design was corrected on these same formulas, and no fresh ones were drawn afterwards.
+
+| Right, refused and wrong | 252daf64 | beeff7c6 | Now |
+|---|---|---|---|
+| Python, 77 formulas | 164, 47, 20 | 200, 16, 15 | 231, 0, 0 |
+| R, 131 formulas | 287, 62, 44 | 342, 25, 26 | 393, 0, 0 |
+
+R's earlier clients ran beside a variable `c` that held the formula's text, whose pieces could pass for spellings. The last run did not.
 
 **Left.** A term that cuts a label up can still be refused. An own function of R that takes several columns is opaque: if it has two spellings of a label, and the label's rows do not show which one counts, it gets the first.
 
