@@ -23,6 +23,7 @@ NOWHERE = 2**50
 
 ANYONE, ANALYSTS, OPERATORS = "anyone", "analysts", "operators"
 QUESTION = {"read": {"columns": [{"name": name, "uses": ["number"]} for name in ("x", "y", "value")]}}
+LONG_MEANING = {"response": ["a"] * 1000}
 # Who may use each route, what stands for its first `{}`, and its body. A thing of the `stock` is named by its key.
 ROUTES = {
     "GET /v1/ready": (ANYONE, None, None),
@@ -54,7 +55,7 @@ ROUTES = {
     "POST /v1/fits/{id}/cancel": (ANALYSTS, "fit", None),
     "DELETE /v1/fits/{id}": (ANALYSTS, "fit", None),
     "POST /v1/scores": (ANALYSTS, None, struct.pack("<4d", 1, 1.1, 1, 0) * 8000),
-    "POST /v1/transfers": (ANALYSTS, None, {"from": {}, "to": {}, "parameters": ["nugget"] * 80}),
+    "POST /v1/transfers": (ANALYSTS, None, {"from": LONG_MEANING, "to": LONG_MEANING, "parameters": ["nugget"] * 80}),
     "GET /v1/quotas": (ANALYSTS, None, None),
     "GET /v1/status": (ANALYSTS, None, None),
     "GET /v1/runs": (ANALYSTS, None, None),

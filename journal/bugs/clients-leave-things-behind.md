@@ -21,6 +21,9 @@ Two more cures were tried on a real node of 256 MiB, and not kept:
 - *Lift the two quotas.* The loop then ran to about 12,960 fits, within 146 MiB, and was refused as `unavailable`. One analyst had filled three quarters of [the record](ledgers-memory.md),
   after which only those who have next to nothing are served. That trades a refusal that names its remedy for one analyst stalling the others.
 
+Two more were only thought through. Not counting a fit's data under `datasets` would pass the case, and move the refusal from the 1,001st fit to the 2,001st.
+Having the client delete its own forgotten fits once it is over the quota would end the loop, and erase results that someone may still look up in a listing.
+
 No finite cluster can keep every fit of every loop, and none may be dropped, so some quota must end it. An operator can raise one analyst's.
 The case is `tests/bugs/memory/a_loop_of_fits_uses_up_an_analysts_quota.py`.
 

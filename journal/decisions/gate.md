@@ -21,7 +21,7 @@ Turns alone would let the leader's queue outgrow the callers' timeouts, after wh
 and 128 orders under way, and the rest wait there without a timeout. For floods through many nodes, the leader answers `Unavailable` after one beat in its queue, and the node pauses.
 
 What is the same for everyone is fetched once for all who wait (`http/rounds.rs`): what the cluster could lose, and a node's readiness. A round begins after its clients have asked, so no answer is stale.
-`/v1/ready` therefore costs the leader at most 40 small reads a second for each node, however often it is asked. To answer it from heartbeats alone would cost nothing,
+`/v1/ready` therefore costs the leader about 40 small reads a second for each node, however often it is asked. To answer it from heartbeats alone would cost nothing,
 but a rollout relies on its being true of that moment.
 
 ## Tokens
@@ -30,7 +30,19 @@ Each token in use on a node has one watch, which asks the leader every second. I
 
 A request whose token is being watched no longer begins with a question to the leader. Each of its calls carries the token anyway. If it has waited for anything since its last call,
 the gate asks once more before the answer leaves. Two kinds are exempt: a request that has given an order, which the ledger has judged, and a long poll, which must not wait out an election.
-This replaced seven checks in handlers, and the submission's own shortcut.
+This replaced nine checks in handlers, and the submission's own shortcut.
+
+## Measured
+
+Three nodes shared four busy cores, in the profile `quick`. The figures before are of 9fbc293f.
+
+| | Before | After |
+|---|---|---|
+| another's evaluation of 100 sites, beside 3,000 clients that list ten datasets of 1,024 parts | 30 s, and the leader changed | 0.2 s at most |
+| another's upload, evaluation and deletions, beside 3,000 clients on each route for analysts in turn | not run | 0.1 to 0.8 s, and no change of leader |
+| a point of 50 sites, from one thread (three alternating runs) | 12.0, 12.0, 15.3 ms | 14.0, 13.9, 12.0 ms |
+| the same, from 12 threads on one token | 3.4, 3.1, 5.2 ms | 2.8, 2.8, 3.8 ms |
+| the same, from 200 | 2.1, 2.0, 3.3 ms | 1.8, 1.8, 2.7 ms |
 
 ## Costs
 
@@ -42,6 +54,7 @@ This replaced seven checks in handlers, and the submission's own shortcut.
 
 ## What is left
 
+- An analyst's own requests are served step by step, in order. Amid a flood of their own, a request of several steps waits for the whole queue at each.
 - One step is not divided. The dearest is a status, which goes through every file.
 - A download or a listing keeps its memory while it is read at 4 MB/s or more.
 - Pages of old results are read in the order of their asking, as far as each analyst's share of memory lets them through.
