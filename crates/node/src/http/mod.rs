@@ -54,7 +54,8 @@ use crate::Node;
 
 /// Answers the clients that connect to `listener`.
 pub async fn serve(listener: TcpListener, tls: Option<TlsAcceptor>, node: Arc<Node>) {
-    let connections = node.account.budget.connections.min(crate::host::open_files() / 2) as usize;
+    let connections =
+        node.account.budget.connections.min(crate::links::files_for_clients(&node.ledger)) as usize;
     let common = Common::new(node);
     let observe = middleware::from_fn_with_state(common.requests.clone(), metrics::observe);
     server::accept(listener, tls, router(common).layer(observe), connections).await;

@@ -119,6 +119,13 @@ pub enum Query {
     /// How far the history has come, and whether it has passed this earlier mark.
     Standing(Option<u64>),
     Overview,
+    Totals(Caller),
+    /// As [`Self::Memories`], with those of one size counted.
+    Sizes(FitId),
+    /// See [`crate::keepers`].
+    Keepers(Digest),
+    /// Whether every voter is a member that can vote, and that the leader has heard from within this time.
+    AreVotersHeard(std::time::Duration),
     /// As [`Self::Standing`], and which of these files are not wanted.
     Fates(Vec<Digest>, Option<u64>),
     /// As [`Self::Datasets`], with only what a listing shows.
@@ -141,6 +148,7 @@ impl Query {
             | Self::Evaluation(caller, _)
             | Self::Evaluations { caller, .. }
             | Self::Status(caller)
+            | Self::Totals(caller)
             | Self::Keyed(caller, ..)
             | Self::Quotas(caller)
             | Self::MayUpload(caller, ..)
@@ -159,6 +167,9 @@ impl Query {
             | Self::Held { .. }
             | Self::UnderHold(..)
             | Self::Memories(_)
+            | Self::Sizes(_)
+            | Self::Keepers(_)
+            | Self::AreVotersHeard(_)
             | Self::Parts(..)
             | Self::Refusal(..)
             | Self::IsReplaced(_)
@@ -305,6 +316,10 @@ impl State {
                 let fits = self.runs.values().map(|run| run.place.0);
                 Reply::Overview(Overview::of(self.members(), self.voters.iter().copied().collect(), fits))
             }
+            Query::Totals(caller) => Reply::Totals(self.status(caller, leader).into()),
+            Query::Sizes(fit) => Reply::Sizes(self.memories(*fit).map(Into::into)),
+            Query::Keepers(name) => Reply::Addresses(crate::keepers(self.members(), name)),
+            Query::AreVotersHeard(_) => Reply::Flag(self.are_voters(|_| true)),
             Query::Status(caller) => Reply::Status(self.status(caller, leader)),
         })
     }
