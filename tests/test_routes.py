@@ -12,7 +12,7 @@ import pytest
 from cluster import Cluster, metric, wait_until
 
 sys.path.append(str(Path(__file__).parent / "bugs/lib"))
-from _access_crowd import crowd, fit_with_a_stored_page, small_work, upload_in_parts  # noqa: E402
+from _access_crowd import crowd, fit_with_a_stored_page, small_work, upload_in_parts, with_labels  # noqa: E402
 from _access_http import call, connect, exchange  # noqa: E402
 from _security import PARAMETERS, Analyst, answer_on, begin_request, peak_mib, table  # noqa: E402
 
@@ -152,10 +152,14 @@ def test_under_a_flood_on_any_route_another_analyst_is_served(cluster):
     ann, eve, boss = Analyst(cluster, "ann"), Analyst(cluster, "eve"), Analyst(cluster, "boss", operator=True)
     stock, own = lay_in_stock(eve, parts=256), fit_with_a_stored_page(ann)
     leader, tokens = ann.request("GET", "/v1/status")["leader"], {ANALYSTS: eve.token, OPERATORS: boss.token}
-    for nth, (route, (allowed, _, _)) in enumerate(ROUTES.items()):
-        (method, path, body), node = request_to(route, stock), nth % 3
-        with crowd(cluster.urls, tokens.get(allowed), method, path, CLIENTS, body) as flood:
+    floods = [(tokens.get(allowed), *request_to(route, stock)) for route, (allowed, _, _) in ROUTES.items()]
+    floods.append((eve.token, "GET", f"/v1/fits/{eve.open_fit(with_labels(300))}?wait=300", b""))
+    for nth, (token, method, path, body) in enumerate(floods):
+        route, node = f"{method} {path}", nth % 3
+        with crowd(cluster.urls, token, method, path, CLIENTS, body) as flood:
             flood.await_answers()
+            # This only lets the polls take what they take, which they do after their first second.
+            time.sleep(3 * ("?wait" in path))
             small_work(ann, node, seed=nth)
             assert ann.request("GET", f"/v1/fits/{own}/evaluations/0", node=node)["state"] == "saved", route
         assert "500" not in flood, route

@@ -116,6 +116,13 @@ def fit_with_a_stored_page(analyst):
     return fit
 
 
+def with_labels(columns):
+    """A table whose further columns have labels in two spellings. The doubts make its fits' records long."""
+    header, *rows = table(40).decode().splitlines()
+    lines = [row + f",{('urban', 'Urban')[nth % 2]}" * columns for nth, row in enumerate(rows)]
+    return "\n".join([header + "".join(f",land_use_{nth}" for nth in range(columns)), *lines]).encode()
+
+
 def upload_in_parts(analyst, datasets, parts, first=0, rows=3, senders=24):
     """Finished datasets, each of so many small parts, as from a folder of daily files. Returns their ids."""
     cluster, ids = analyst.cluster, []

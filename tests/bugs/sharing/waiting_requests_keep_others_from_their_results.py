@@ -15,18 +15,12 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _access_crowd import crowd, fit_with_a_stored_page
+from _access_crowd import crowd, fit_with_a_stored_page, with_labels
 from _security import Analyst, table
 from cluster import Cluster
 from verdict import verdict
 
 POLLS, PATIENCE = 96, 120
-
-
-def with_labels(columns):
-    header, *rows = table(40).decode().splitlines()
-    lines = [row + f",{('urban', 'Urban')[nth % 2]}" * columns for nth, row in enumerate(rows)]
-    return "\n".join([header + "".join(f",land_use_{nth}" for nth in range(columns)), *lines]).encode()
 
 
 def is_answered(analyst, method, path, body=None):
