@@ -122,8 +122,10 @@ class Steps:
     def _krige(self, place: complex) -> tuple[float, float]:
         ring = int(np.searchsorted(self.radii, abs(place)))
         along = round(np.angle(place) / (2 * np.pi) * self.count)
-        rings = np.arange(max(ring - WINDOW, 0), min(ring + WINDOW, len(self.radii)))
-        places = np.arange(along - WINDOW, along + WINDOW) % self.count
+        # At a rim the weights reach much further.
+        window = WINDOW if WINDOW <= ring <= len(self.radii) - WINDOW else 2 * WINDOW
+        rings = np.arange(max(ring - window, 0), min(ring + window, len(self.radii)))
+        places = np.arange(along - window, along + window) % self.count
         rows = self._rows((self.count * rings[:, None] + places).ravel())
         sites = rows[:, 0] + 1j * rows[:, 1]
         distances = np.abs(sites - sites[:, None]), np.abs(sites - place)

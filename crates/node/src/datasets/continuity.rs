@@ -66,7 +66,7 @@ impl Datasets {
     /// Learns what the voters know, and notes that.
     async fn take_over(&self) {
         loop {
-            match self.ask_all().await {
+            match self.among_the_same_voters(|| self.ask_all()).await {
                 Some(since) if self.guarantee.extend_to(since) => return drop(self.askers.next_note().await),
                 None if self.ledger.has_a_vote() => sleep(PAUSE).await,
                 _ => return,
@@ -90,18 +90,27 @@ impl Datasets {
     ) -> bool {
         let sign = findings.sign(history, fates);
         if self.ledger.is_alone() {
-            return sign != Sign::Unbroken;
+            return !matches!(sign, Sign::Unbroken | Sign::Untold { .. });
         }
         let note = findings.note.as_ref().filter(|it| it.name == history.name() && it.mark.is_some());
         let (mark, present) = (note.and_then(|it| it.mark), fates.standing.map(|it| it.mark));
         let (own, has_voted) = (self.guarantee.statement(), self.guarantee.voters_at_start.is_some());
-        let is_suspect = own.is_suspect && (has_voted || self.is_a_guarantor());
-        let since = match sign {
-            _ if is_suspect => self.ask_half(mark.unwrap_or(u64::MAX)).await,
-            Sign::Unbroken => own.unbroken_since.or(note.filter(|_| has_voted).map(|it| it.unbroken_since)),
-            Sign::Copied { .. } => self.ask_all().await,
-            Sign::Broken => None,
+        let inquire = || async move {
+            let is_suspect = own.is_suspect && (has_voted || self.is_a_guarantor());
+            if matches!(sign, Sign::Untold { .. }) && !is_suspect {
+                self.hear_of_breaks().await;
+            }
+            let since = match sign {
+                _ if is_suspect => self.ask_half(mark.unwrap_or(u64::MAX)).await,
+                Sign::Unbroken | Sign::Untold { .. } => {
+                    own.unbroken_since.or(note.filter(|_| has_voted).map(|it| it.unbroken_since))
+                }
+                Sign::Copied { .. } => self.ask_all().await,
+                Sign::Broken => None,
+            };
+            (is_suspect, since)
         };
+        let (is_suspect, since) = self.among_the_same_voters(inquire).await;
         let has_seen_a_break = fates.standing.is_some_and(|it| it.went_back) && mark >= Some(own.broken_at);
         if has_seen_a_break || is_suspect && since.is_none() {
             self.guarantee.add_break(present.unwrap_or_default());
@@ -112,7 +121,25 @@ impl Datasets {
             Sign::Copied { mark } => {
                 since.is_none_or(|it| mark < it.max(self.guarantee.statement().broken_at))
             }
+            Sign::Untold { mark } => mark < self.guarantee.statement().broken_at,
             Sign::Broken => true,
+        }
+    }
+
+    /// Begins an inquiry again whenever the voters change. A node that has moved would otherwise wait for its own former address.
+    async fn among_the_same_voters<F: Future>(&self, inquire: impl Fn() -> F) -> F::Output {
+        loop {
+            let voters = self.ledger.voters();
+            let changed = async {
+                while self.ledger.voters() == voters {
+                    sleep(PAUSE).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                outcome = inquire() => return outcome,
+                () = changed => {}
+            }
         }
     }
 
@@ -143,6 +170,22 @@ impl Datasets {
         marks.into_iter().min().filter(|_| is_settled)
     }
 
+    /// Waits until half the voters have answered, and are no suspects. If a majority has gone back, one of those knows of the break.
+    async fn hear_of_breaks(&self) {
+        let voters = self.ledger.voters();
+        let until_settled = |&voter: &SocketAddr| async move {
+            loop {
+                let statement = self.hear(voter).await.inspect(|it| self.guarantee.add_break(it.broken_at));
+                if statement.is_some_and(|it| !it.is_suspect) {
+                    return;
+                }
+                sleep(PAUSE).await;
+            }
+        };
+        let settled = FuturesUnordered::from_iter(voters.iter().map(until_settled));
+        _ = timeout(PATIENCE, settled.take(voters.len().div_ceil(2)).count()).await;
+    }
+
     /// Keeps asking the voters, and returns the latest statement of each. That of a silent one is empty.
     async fn hear_until(&self, is_decided: impl Fn(&[Statement]) -> bool) -> Vec<Statement> {
         let voters = &self.ledger.voters();
@@ -169,7 +212,7 @@ impl Datasets {
         let question = Compare { broken_at: self.guarantee.statement().broken_at };
         match calls::try_to_ask(&self.endpoint, voter, &question, PATIENCE).await {
             // Up to format 24 a voter is no guarantor, and the leader speaks for it. One that is still starting declines too.
-            Err(transport::Error::Declined) if self.ledger.overview().await.ok()?.build.is_none() => {
+            Err(transport::Error::Declined) if self.ledger.is_older_than(voter, 25).await => {
                 let is_suspect = self.ledger.fates(&[], None).await.ok()?.is_from_a_copy;
                 Some(Statement { unbroken_since: (!is_suspect).then_some(0), broken_at: 0, is_suspect })
             }
