@@ -55,6 +55,7 @@ Three nodes shared four busy cores, in the profile `quick`. The figures before a
 ## What is left
 
 - An analyst's own requests are served step by step, in order. Amid a flood of their own, a request of several steps waits for the whole queue at each.
+- A long poll that hangs up [frees its place before the leader has let go of it](../bugs/polls-that-hang-up.md).
 - One step is not divided. The dearest is a status, which goes through every file.
 - A download or a listing keeps its memory while it is read at 4 MB/s or more.
 - Pages of old results are read in the order of their asking, as far as each analyst's share of memory lets them through.

@@ -13,12 +13,22 @@ A right program answers ann after a few of eve's listings.
 
 import tempfile
 
-from _access_crowd import crowd, small_work, upload_in_parts
+from _access_crowd import crowd, upload_in_parts
 from _security import Analyst, table
 from cluster import Cluster, Refused
 from verdict import verdict
 
 CLIENTS = 900
+
+
+def read(node):
+    """As a client does, which tries again when it is refused for now. Eve's answers meanwhile count."""
+    while True:
+        try:
+            return ann.request("GET", f"/v1/fits/{fit}", node=node)
+        except Refused as refused:
+            assert refused.retryable, refused
+
 
 with tempfile.TemporaryDirectory() as folder, Cluster(3, folder, flags=["--memory", "4GiB"]) as cluster:
     ann, eve = Analyst(cluster, "ann"), Analyst(cluster, "eve")
@@ -26,13 +36,6 @@ with tempfile.TemporaryDirectory() as folder, Cluster(3, folder, flags=["--memor
     upload_in_parts(eve, datasets=2, parts=1024)
     with crowd(cluster.urls, eve.token, "GET", "/v1/datasets", CLIENTS) as listings:
         listings.await_answers(CLIENTS)
-        try:
-            passed = max(
-                listings.overtaking(lambda node=node: ann.request("GET", f"/v1/fits/{fit}", node=node))
-                for node in range(3)
-            )
-            small_work(ann)
-        except Refused as refused:
-            verdict(True, f"beside eve's listings, ann got {refused}")
+        passed = max(listings.overtaking(lambda node=node: read(node)) for node in range(3))
 
 verdict(passed > CLIENTS / 8, f"{passed} listings of eve's {CLIENTS} clients were answered during one read of ann's")
