@@ -12,7 +12,7 @@ import pytest
 from cluster import Cluster, metric, wait_until
 
 sys.path.append(str(Path(__file__).parent / "bugs/lib"))
-from _access_crowd import crowd, fit_with_a_stored_page, small_work, upload_in_parts  # noqa: E402
+from _access_crowd import crowd, fit_with_a_stored_page, small_work, upload_in_parts, with_labels  # noqa: E402
 from _access_http import call, connect, exchange  # noqa: E402
 from _security import PARAMETERS, Analyst, answer_on, begin_request, peak_mib, table  # noqa: E402
 
@@ -23,6 +23,7 @@ NOWHERE = 2**50
 
 ANYONE, ANALYSTS, OPERATORS = "anyone", "analysts", "operators"
 QUESTION = {"read": {"columns": [{"name": name, "uses": ["number"]} for name in ("x", "y", "value")]}}
+LONG_MEANING = {"response": ["a"] * 1000}
 # Who may use each route, what stands for its first `{}`, and its body. A thing of the `stock` is named by its key.
 ROUTES = {
     "GET /v1/ready": (ANYONE, None, None),
@@ -54,7 +55,7 @@ ROUTES = {
     "POST /v1/fits/{id}/cancel": (ANALYSTS, "fit", None),
     "DELETE /v1/fits/{id}": (ANALYSTS, "fit", None),
     "POST /v1/scores": (ANALYSTS, None, struct.pack("<4d", 1, 1.1, 1, 0) * 8000),
-    "POST /v1/transfers": (ANALYSTS, None, {"from": {}, "to": {}, "parameters": ["nugget"] * 80}),
+    "POST /v1/transfers": (ANALYSTS, None, {"from": LONG_MEANING, "to": LONG_MEANING, "parameters": ["nugget"] * 80}),
     "GET /v1/quotas": (ANALYSTS, None, None),
     "GET /v1/status": (ANALYSTS, None, None),
     "GET /v1/runs": (ANALYSTS, None, None),
@@ -151,10 +152,14 @@ def test_under_a_flood_on_any_route_another_analyst_is_served(cluster):
     ann, eve, boss = Analyst(cluster, "ann"), Analyst(cluster, "eve"), Analyst(cluster, "boss", operator=True)
     stock, own = lay_in_stock(eve, parts=256), fit_with_a_stored_page(ann)
     leader, tokens = ann.request("GET", "/v1/status")["leader"], {ANALYSTS: eve.token, OPERATORS: boss.token}
-    for nth, (route, (allowed, _, _)) in enumerate(ROUTES.items()):
-        (method, path, body), node = request_to(route, stock), nth % 3
-        with crowd(cluster.urls, tokens.get(allowed), method, path, CLIENTS, body) as flood:
+    floods = [(tokens.get(allowed), *request_to(route, stock)) for route, (allowed, _, _) in ROUTES.items()]
+    floods.append((eve.token, "GET", f"/v1/fits/{eve.open_fit(with_labels(300))}?wait=300", b""))
+    for nth, (token, method, path, body) in enumerate(floods):
+        route, node = f"{method} {path}", nth % 3
+        with crowd(cluster.urls, token, method, path, CLIENTS, body) as flood:
             flood.await_answers()
+            # This only lets the polls take what they take, which they do after their first second.
+            time.sleep(3 * ("?wait" in path))
             small_work(ann, node, seed=nth)
             assert ann.request("GET", f"/v1/fits/{own}/evaluations/0", node=node)["state"] == "saved", route
         assert "500" not in flood, route
