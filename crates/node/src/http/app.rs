@@ -155,14 +155,40 @@ impl App {
         self.common.tolerance.join(Duration::ZERO, async move { Ok(ledger.tolerance().await?) }).await
     }
 
-    /// How long a long poll may last, and its place among those that wait.
-    pub fn wait(&self, seconds: Option<f64>) -> Result<(Duration, Option<Claim>), Error> {
+    /// Makes a long `poll` for up to so many `seconds`, in one of the caller's places among those that wait.
+    pub async fn long_poll<T, F: Future<Output = Result<T, ledger::Error>>>(
+        &self,
+        seconds: Option<f64>,
+        poll: impl FnOnce(Duration) -> F,
+    ) -> Result<T, Error> {
         let seconds = seconds.unwrap_or(0.0);
         if seconds.is_nan() || seconds < 0.0 {
             return Err(invalid("wait must be a number of seconds, zero or more"));
         }
         let place = (seconds > 0.0).then(|| self.common.waiters.try_take(&self.caller)).transpose()?;
-        Ok((Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64())), place))
+        let mut waiting = Waiting { place, slice: self.ledger.longest_hold() };
+        let outcome = poll(Duration::from_secs_f64(seconds.min(LONGEST_WAIT.as_secs_f64()))).await;
+        waiting.place.take();
+        Ok(outcome?)
+    }
+}
+
+/// A long poll's place. The leader does not hear of a hang-up, and holds the poll's last slice to its end. So the place stays
+/// taken for that long, or a client that hangs up again and again could fill the leader's memory.
+struct Waiting {
+    place: Option<Claim>,
+    slice: Duration,
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        if let Some(place) = self.place.take() {
+            let slice = tokio::time::sleep(self.slice);
+            tokio::spawn(async move {
+                slice.await;
+                drop(place);
+            });
+        }
     }
 }
 

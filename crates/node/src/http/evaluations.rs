@@ -139,8 +139,7 @@ pub async fn follow_evaluation(
     Path((id, seq)): Path<(FitId, u64)>,
     Query(Wait { wait, stamp }): Query<Wait>,
 ) -> Reply<Evaluation> {
-    let (wait, _place) = app.wait(wait)?;
-    let evaluation = app.ledger.evaluation(&app.caller, id, seq, wait).await?;
+    let evaluation = app.long_poll(wait, |wait| app.ledger.evaluation(&app.caller, id, seq, wait)).await?;
     if stamp.is_some_and(|stamp| stamp != evaluation.submitted) {
         let message =
             "the cluster was restored or recovered meanwhile, and has lost this evaluation; submit it again";

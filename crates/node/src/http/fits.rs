@@ -207,8 +207,8 @@ pub struct Follow {
 #[utoipa::path(get, path = "/v1/fits/{id}", tag = "fits", params(("id" = String, Path), Follow),
     responses((status = OK, body = Fit)))]
 pub async fn follow_fit(app: App, Path(id): Path<FitId>, Query(follow): Query<Follow>) -> Reply<Fit> {
-    let (wait, _place) = app.wait(follow.wait)?;
-    let fit = app.ledger.fit_beyond(&app.caller, id, follow.ended.unwrap_or(u64::MAX), wait).await?;
+    let ended = follow.ended.unwrap_or(u64::MAX);
+    let fit = app.long_poll(follow.wait, |wait| app.ledger.fit_beyond(&app.caller, id, ended, wait)).await?;
     let mut shown = show(&fit)?;
     if shown.parameters.is_none() && fit.settled > 0 {
         let spec: Option<Optimize> = fit.spec.as_ref().map(|spec| records::decode(spec)).transpose()?;
