@@ -27,7 +27,7 @@ Seeds 4005342, 4011622, 4016801 and 4017563 moved a voter after the third node h
 It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
 Only the scene of random faults has this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.
 
-Since then [such a voter can move](one-of-two-voters-moves.md), and the exception is gone.
+[An attempt to let such a voter move](one-of-two-voters-moves.md) lost saved results, so the exception stays.
 
 ## One folder counted twice
 

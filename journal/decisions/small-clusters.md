@@ -62,7 +62,7 @@ In each row the nodes that are up have the same disks, and hear the same, in bot
 | Three of five get SIGTERM in turn, D and E stop, and E never returns | D is sound | D and E went on, as they must after three have left, saved a result, and D came back old | the same, at E's address |
 | B and C of three come back empty | A has everything | B and C saved a result while A lagged | `cholla recover` on A |
 | B of two machines comes back empty | A is sound | the cluster grew, B retired, and A came back on a disk from before that while the new voters are down | `cholla recover` on A |
-| B and C of three have new addresses. (B of two [no longer waits](../bugs/one-of-two-voters-moves.md).) | the folders were moved | they are copies, and the originals still vote as a quorum out of reach | the old addresses, or `cholla recover` |
+| B and C of three, or [B of two](../bugs/one-of-two-voters-moves.md), have new addresses | the folders were moved | they are copies, and the originals still vote: B and C as a quorum out of reach, or B with voters that joined after an old disk of A was copied | the old addresses, or `cholla recover` |
 | C has its folder and a wrong key | A and B are sound | as in the first row. C's disk is sound, so B's is the only fault | the right key |
 | A backup was restored on every seed, and each has its own key | the operator meant one cluster | two are drills, or were restored from other backups; nodes with different keys cannot even prove to each other which backup they have | one key on all, and then as below |
 | The same, but all have one seed's key; or a folder of a cluster of one is given a key | the key is right, and the folder is to be dropped | the folder is the true restore, or the only copy of that cluster of one, and the key is left over | moving the folder away |

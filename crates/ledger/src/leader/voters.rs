@@ -14,7 +14,6 @@ use tokio::time::{sleep, timeout};
 
 use super::Office;
 use super::growth::Growth;
-use crate::survey::proxy;
 use crate::wire::Service;
 
 /// Failure timeouts for which a lost voter that no node can replace keeps its seat. While it does, a short
@@ -169,10 +168,6 @@ impl Office {
                     *standing = Standing::Leaving;
                 }
             }
-            // Its folder must not get a second seat beside that one.
-            nodes.extend(
-                present.iter().filter(|&&it| self.has_a_proxy(it)).map(|&it| (it, Standing::Leaving)),
-            );
             let mut wanted = self.choose(present, &nodes);
             if membership.get_joint_config().len() > 1 {
                 wanted.clone_from(present);
@@ -209,7 +204,6 @@ impl Office {
             if ready
                 && self.would_answer(&wanted, needed_for_a_change(present, &wanted)).await
                 && wanted.difference(present).all(|&it| self.stays(it))
-                && (wanted == *present || !wanted.iter().any(|&it| self.has_a_proxy(it)))
                 && self.void_receipt().await.is_some()
             {
                 let changed = self.change_voters(&wanted).await;
@@ -320,10 +314,6 @@ impl Office {
     pub(super) fn may_get_a_vote(&self, member: MemberId) -> bool {
         let address = self.voter.record.state().member(member).map(|member| member.peer.address);
         address.is_some_and(|address| self.voter.record.membership().nodes().any(|(&it, ())| it == address))
-    }
-
-    fn has_a_proxy(&self, seat: SocketAddr) -> bool {
-        proxy::of(&self.context, &self.voter.store, seat).is_some()
     }
 
     fn stays(&self, node: SocketAddr) -> bool {

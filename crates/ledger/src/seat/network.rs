@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use futures_util::future::try_join_all;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::*;
@@ -21,7 +20,6 @@ use crate::disk::archive;
 use crate::disk::store::Store;
 use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 use crate::survey::fence;
-use crate::survey::proxy::{self, Proxy};
 use crate::voter::Voter;
 use crate::wire::{Service, decode, decode_pair, encode};
 
@@ -57,14 +55,6 @@ impl Message {
             | Self::Vote(VoteRequest { vote, .. })
             | Self::Chunk { vote, .. } => Some(*vote),
             Self::PreVote(_) | Self::Transfer(_) | Self::Offer(_) | Self::Pages(_) => None,
-        }
-    }
-
-    /// Whether the `answer` gives the promise that was sought.
-    fn is_granted(&self, answer: &[u8]) -> bool {
-        match self {
-            Self::Append(_) => matches!(decode::<Result<Option<LogId>, Rejection>>(answer), Ok(Ok(_))),
-            _ => decode::<VoteResponse<Types>>(answer).is_ok_and(|response| response.vote_granted),
         }
     }
 
@@ -108,29 +98,8 @@ impl RaftNetworkFactory<Types> for Network {
 }
 
 impl Link {
-    async fn send<A: DeserializeOwned>(&self, message: Message) -> Result<A, Unreachable<Types>> {
-        let answer = match proxy::of(&self.network.context, &self.network.store, self.to) {
-            Some(proxy) => self.send_by(proxy, &message).await,
-            None => self.send_to(self.to, &message).await,
-        };
-        decode(&answer.map_err(|error| Unreachable::new(&error))?).map_err(|error| Unreachable::new(&error))
-    }
-
-    /// A snapshot needs no seconders, since all that it has is committed.
-    async fn send_by(&self, proxy: Proxy, message: &Message) -> Result<Bytes, transport::Error> {
-        let answer = self.send_to(proxy.address, message).await?;
-        if matches!(message, Message::Append(_) | Message::Vote(_)) && message.is_granted(&answer) {
-            let others =
-                try_join_all(proxy.seconders.into_iter().map(|to| self.send_to(to, message))).await?;
-            if !others.iter().all(|answer| message.is_granted(answer)) {
-                return Err(transport::Error::Declined);
-            }
-        }
-        Ok(answer)
-    }
-
     /// Raft's own deadline is one heartbeat, too short for a sync on a busy disk, so it is not used.
-    async fn send_to(&self, to: SocketAddr, message: &Message) -> Result<Bytes, transport::Error> {
+    async fn send<A: DeserializeOwned>(&self, message: Message) -> Result<A, Unreachable<Types>> {
         let Network { context, lineage, .. } = &self.network;
         let (service, limit) = match message {
             Message::Offer(_) | Message::Pages(_) | Message::Chunk { .. } => {
@@ -139,13 +108,14 @@ impl Link {
             _ => (Service::Raft, context.config.beat() * 2),
         };
         let as_of = context.voter.borrow().as_ref().map_or(0, |voter| voter.as_of());
-        let answer = context.call(to, service, &(lineage, as_of, message), limit).await;
+        let answer: Result<Bytes, _> =
+            context.call(self.to, service, &(lineage, as_of, &message), limit).await;
         if let (Err(transport::Error::Unread), _) | (Err(transport::Error::Declined), Message::Chunk { .. }) =
-            (&answer, message)
+            (&answer, &message)
         {
-            context.note_rejected_log(to);
+            context.note_rejected_log(self.to);
         }
-        answer
+        decode(&answer.map_err(|error| Unreachable::new(&error))?).map_err(|error| Unreachable::new(&error))
     }
 
     /// Sends only what is missing, so that a transfer that is broken off is not wasted.

@@ -146,9 +146,8 @@ fn outvote_a_stale_disk(
     let written = heard.iter().filter(|disk| disk.last.is_some()).count();
     let seated = heard.iter().filter(|disk| !disk.is_vacant).count();
     let needed = voters.len().min(voters.len().saturating_sub(1) / 2 + 2);
-    // One of two that has moved [answers for its seat](super::proxy).
-    let voting = if voters.len() == 2 && seated == 1 { written } else { written.min(seated) };
-    (heard.len() >= needed && 2 * voting > voters.len()) || (seated == voters.len() && is_vouched_for)
+    (heard.len() >= needed && 2 * written.min(seated) > voters.len())
+        || (seated == voters.len() && is_vouched_for)
 }
 
 /// Whether there are two `voters`, one of them has a log, and so has a third node that has voted beside both.

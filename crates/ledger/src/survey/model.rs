@@ -167,8 +167,8 @@ fn must_open(log: &[Entry], scene: &[Fate], has_receipt: bool) -> bool {
         have_had_logs
             && match odd.filter(|&node| has(voters, node) && voters.count_ones() == 2).map(|node| scene[node])
             {
-                // Both of two must vote, and a stranger cannot.
-                Some(Fate { is_vacant: true, shows: Some(0), .. }) => false,
+                // Both of two must vote.
+                Some(Fate { is_vacant: true, .. }) => false,
                 Some(Fate { shows: Some(0), .. }) => {
                     has_receipt || scene.iter().enumerate().any(knows_the_pair)
                 }

@@ -20,7 +20,7 @@ pub fn random_faults(world: &mut World) {
             match old.take_if(|_| rand::random_ratio(1, 5)) {
                 Some(old) => {
                     if rand::random_ratio(1, 4) {
-                        world.readdress(victim)
+                        world.readdress_at_any_time(victim)
                     } else {
                         spoil(world, victim, &old)
                     }
@@ -128,6 +128,7 @@ pub fn two_voters_and_a_wipe(world: &mut World) {
 }
 
 /// One of three loses its seat, and one of the other two moves. That may be amid the loss of the seat, or amid its return.
+/// The cluster must work once the address is back, at the latest.
 pub fn one_of_two_moves(world: &mut World) {
     world.found(3);
     let [absent, mover, other] = shuffled(&world.members)[..] else { unreachable!() };
@@ -150,7 +151,7 @@ pub fn one_of_two_moves(world: &mut World) {
                 world.cut(&[mover], &[other]);
                 world.linger(500);
             }
-            world.readdress(mover);
+            world.readdress_at_any_time(mover);
             world.restart(&[mover, other][..random_range(1..=2)]);
             if random() {
                 return world.expect_work(&[mover, other]);
@@ -159,7 +160,7 @@ pub fn one_of_two_moves(world: &mut World) {
         }
     }
     world.linger(400);
-    world.readdress(mover);
+    world.readdress_at_any_time(mover);
     jostle(world);
 }
 

@@ -42,6 +42,8 @@ pub struct World {
     /// Whether the nodes keep real files, and get a load of [tables](crate::tables).
     pub keeps_files: bool,
     addresses_given: u8,
+    /// The machine that has [moved at any time](Self::readdress_at_any_time) since the last healing, and the address that it had.
+    moved: Option<(Node, SocketAddr)>,
 }
 
 /// A ledger's file as it once was.
@@ -77,6 +79,7 @@ impl World {
             snapshot_every: any(&[32, 8192]),
             keeps_files: false,
             addresses_given: MACHINES as u8,
+            moved: None,
         }
     }
 
@@ -94,16 +97,26 @@ impl World {
         self.pass(random_range(0..=most_millis) >> any(&[0, 0, 2, 5]));
     }
 
-    pub fn until(&mut self, what: impl Display, mut has_happened: impl FnMut(&mut Self) -> bool) {
+    pub fn until(&mut self, what: impl Display, has_happened: impl FnMut(&mut Self) -> bool) {
+        if !self.happens_in_time(has_happened) {
+            self.give_up(what);
+        }
+    }
+
+    fn happens_in_time(&mut self, mut has_happened: impl FnMut(&mut Self) -> bool) -> bool {
         let began = elapsed();
         while !has_happened(self) {
             if elapsed() - began > DEADLINE {
-                let outages =
-                    Vec::from_iter(self.running().into_iter().map(|node| (node, self.outage(node))));
-                panic!("it never happened that {what}; the nodes say {outages:?}");
+                return false;
             }
             self.pass(50);
         }
+        true
+    }
+
+    fn give_up(&self, what: impl Display) -> ! {
+        let outages = Vec::from_iter(self.running().into_iter().map(|node| (node, self.outage(node))));
+        panic!("it never happened that {what}; the nodes say {outages:?}");
     }
 
     /// Makes a call through a node, and waits for it.
@@ -189,13 +202,28 @@ impl World {
 /// What the cluster must do.
 impl World {
     /// Waits until each of these nodes has acknowledged a write.
+    ///
+    /// One of only two voters cannot move, as the manual says. If one has by chance, it must work once it has its address back.
     pub fn expect_work(&mut self, nodes: &[Node]) {
         // A write that is under way may be an old one.
         let wanted = Vec::from_iter(nodes.iter().map(|&node| (node, self.machines[node].writes() + 2)));
-        self.until(format_args!("{nodes:?} worked"), |world| {
-            wanted.iter().all(|&(node, writes)| world.machines[node].writes() >= writes)
-        });
-        tell(format_args!("{nodes:?} work, and there are {} facts", history().count()));
+        let have_worked =
+            |world: &mut Self| wanted.iter().all(|&(node, writes)| world.machines[node].writes() >= writes);
+        if self.happens_in_time(have_worked) {
+            return tell(format_args!("{nodes:?} work, and there are {} facts", history().count()));
+        }
+        let Some((node, address)) = self.moved.take().filter(|it| self.is_one_of_two_voters(it.1)) else {
+            self.give_up(format_args!("{nodes:?} worked"));
+        };
+        self.move_to(node, address);
+        self.start(&[node]);
+        self.expect_work(nodes);
+    }
+
+    /// By the latest log on any running node.
+    fn is_one_of_two_voters(&self, address: SocketAddr) -> bool {
+        let logs = self.machines.iter().filter_map(|machine| machine.ledger()?.logged_voters());
+        logs.max().is_some_and(|(_, sets)| sets.iter().any(|it| it.len() == 2 && it.contains(&address)))
     }
 
     /// Puts every fact to the node.
@@ -217,6 +245,7 @@ impl World {
         members.iter().for_each(|&node| self.machines[node].is_paused = false);
         self.start(&members);
         self.expect_work(&members);
+        self.moved = None;
         self.until("the voters were in place", |world| world.is_settled());
         self.audit(any(&members));
         self.expect_sound_ledgers();
@@ -323,9 +352,19 @@ impl World {
     }
 
     pub fn readdress(&mut self, node: Node) {
-        self.kill(&[node]);
         self.addresses_given += 1;
-        self.machines[node].address = address(self.addresses_given);
+        self.move_to(node, address(self.addresses_given));
+    }
+
+    /// The same, though it may be one of only two voters by now. No other move excuses a wait.
+    pub fn readdress_at_any_time(&mut self, node: Node) {
+        self.moved = Some((node, self.machines[node].address));
+        self.readdress(node);
+    }
+
+    fn move_to(&mut self, node: Node, address: SocketAddr) {
+        self.kill(&[node]);
+        self.machines[node].address = address;
         tell(format_args!("move {node} to {}", self.ip(node)));
     }
 
