@@ -19,6 +19,8 @@ Up to eight members are still woken, so a small cluster erases at once. Waking o
 
 `/v1/status` lists the nodes, as it must. An upload reads the status only once all its targets have failed.
 
+The first version did not wake a member that had been ordered to fetch the deleted file either, and it tried for ever. The independent testing of large clusters found that. Such a member is woken now.
+
 **Cost.** Beyond eight members a copy is erased up to one heartbeat later. The record has a new field, and a heartbeat's answer too. Under an earlier leader each new query takes one more round trip.
 
-**Tests.** `a_deletion_wakes_no_member_of_a_large_cluster_and_each_hears_only_what_it_has_missed` and `what_nodes_ask_about_all_members_is_as_long_among_many_as_among_few` in `record`, the deletions in the simulator's crowd, and `tests/test_crowds.py`.
+**Tests.** `a_deletion_wakes_no_member_of_a_large_cluster_and_each_hears_only_what_it_has_missed` and `what_nodes_ask_about_all_members_is_as_long_among_many_as_among_few` in `record`, `hangs/a_dataset_deleted_amid_its_repair_is_fetched_for_ever`, the deletions in the simulator's crowd, and `tests/test_crowds.py`.

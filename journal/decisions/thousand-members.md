@@ -93,6 +93,9 @@ Under that overload the first successor still fell once among 1,000, and the sec
 A held call takes three segments: the request, a bare acknowledgement, and the answer. Whichever end waits has to acknowledge by itself, so no order of messages saves one. Only fewer heartbeats do.
 So the option of longer heartbeats for idle members, which lost above, is now taken in part. The load with all at work is what it was, and relief bounds it.
 
+On 250 machines, in one run, 1,000 nodes then served 11 s after a common start and 10 s after a power cut. The idle leader's machine was 29% busy, with 152 MB where it had had 235. A killed leader cost one election, and no wait over 12 s.
+In the simulator, a quarter of 1,000 members were cut off from the leader and from one more voter, and none was evicted.
+
 [Deletions](../bugs/a-deletion-wakes-every-member.md), [links](../bugs/links-are-in-no-budget.md), [the votes](../bugs/joins-move-sound-votes.md) and [splits and busy links](../bugs/living-members-taken-for-lost.md) have files of their own.
 
 **It costs** 2 s more until an idle member of 1,000 is evicted, and 1 s more until it is probed, if it has died just before it is given work. After an election or an overload both take up to 4.5 s longer, for two or three heartbeats.
@@ -100,5 +103,7 @@ So the option of longer heartbeats for idle members, which lost above, is now ta
 ## What is open
 
 - A run's assignment lists its gang, so the leader sends a gang of 1,000 about 40 MB at its start and at each handover.
+- The node that spreads a fit's pieces of predictors reads the whole status, once for each anchor and after each change of members.
+- When the leader's port [closes to new connections](../bugs/port-closed-to-new-connections.md), requests still fail until the lead has moved. They could share the heartbeats' connection meanwhile.
 - The leader's load is at its peak with 500 members, or with 1,000 that all have work.
 - The first member of a wide gang asks the others one by one whether the run is stuck, and gives up after 7.5 s.

@@ -20,6 +20,13 @@ pub fn longest_backoff(failure_timeout: Duration, members: usize) -> Duration {
     stretched(failure_timeout / 2, members, SEARCHING_MEMBERS)
 }
 
+/// The time between the heartbeats of one of so many `members`, while their answers are punctual.
+pub fn usual_interval(beat: Duration, members: usize, is_idle: bool) -> Duration {
+    let at_work = stretched(beat, members, BEATING_MEMBERS).min(beat * 2);
+    // No work waits for an idle member that has died.
+    if is_idle { at_work * 2 - beat } else { at_work }
+}
+
 /// The `usual` interval for up to so many `unpaced` members, and beyond that in proportion to their number.
 fn stretched(usual: Duration, members: usize, unpaced: usize) -> Duration {
     usual.mul_f64(members.max(unpaced) as f64 / unpaced as f64)
@@ -80,10 +87,7 @@ impl Context {
 
     fn usual_interval(&self) -> Duration {
         let crowd = if self.may_choose_hold() { self.crowd() } else { 0 };
-        let beat = self.config.beat();
-        let at_work = stretched(beat, crowd, BEATING_MEMBERS).min(beat * 2);
-        // No work waits for an idle member that has died.
-        if self.is_idle.load(Relaxed) { at_work * 2 - beat } else { at_work }
+        usual_interval(self.config.beat(), crowd, self.is_idle.load(Relaxed))
     }
 
     /// The time over which the members spread calls that would otherwise come all at once. Those would fill the leader's queue,

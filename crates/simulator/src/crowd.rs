@@ -165,7 +165,9 @@ impl Crowd {
         self.0.iter_mut().for_each(Machine::kill);
         self.0.iter_mut().for_each(|machine| machine.start(cluster, config(), false));
         self.until_led("all have restarted", 30);
+        let joined = self.incarnations();
         assert_eq!(self.spell("settling").offices_begun, 0);
+        assert!(self.incarnations() == joined, "a member that had just joined was evicted");
     }
 
     fn ledger(&self, node: usize) -> Option<&Ledger> {

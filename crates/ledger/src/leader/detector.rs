@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use record::MemberId;
 use record::admission::Health;
 
-use crate::pace::{FEW_MEMBERS, longest_backoff};
+use crate::pace::{FEW_MEMBERS, longest_backoff, usual_interval};
 
 /// When many fall silent at once the fault is more likely the leader's, and it waits this much longer.
 const MASS_SILENCE_FACTOR: u32 = 3;
@@ -42,6 +42,11 @@ struct Heard {
     at: Instant,
     /// How much longer than usual its next heartbeat is to take, in a large cluster.
     leeway: Duration,
+    /// When the last of its heartbeats that are being held is to be answered. A copy from its search may arrive after a later one.
+    held_until: Instant,
+    /// Whether it has yet to learn that it has joined.
+    is_joining: bool,
+    is_idle: bool,
     can_vote: bool,
     health: Health,
     /// The outdated version of its assignments that its heartbeats name, and since when they have.
@@ -68,17 +73,36 @@ impl Detector {
         if !self.heard.contains_key(&member) || self.is_quiet(member, now) {
             self.last_return = now;
         }
-        let stuck_at = self.heard.get(&member).and_then(|heard| heard.stuck_at);
-        let (health, leeway) = (self.stated_health(member), Duration::ZERO);
-        self.heard.insert(member, Heard { at: now, leeway, can_vote, health, stuck_at });
+        let (leeway, is_joining, is_idle, health, stuck_at) = Default::default();
+        let first =
+            Heard { at: now, leeway, held_until: now, is_joining, is_idle, can_vote, health, stuck_at };
+        let heard = self.heard.entry(member).or_insert(first);
+        (heard.at, heard.can_vote) = (now, can_vote);
+        self.note_hold(member, Duration::ZERO);
         self.missed.take_if(|(missed, _)| *missed == member);
         self.acquit(member);
     }
 
     /// Notes that the heartbeat which was just heard is to be held for this long.
     pub fn note_hold(&mut self, member: MemberId, hold: Duration) {
-        let leeway = hold.saturating_sub(self.timeout / 4);
-        self.heard.entry(member).and_modify(|heard| heard.leeway = leeway);
+        self.heard.entry(member).and_modify(|heard| {
+            heard.held_until = heard.held_until.max(heard.at + hold);
+            heard.leeway = (heard.held_until - heard.at).saturating_sub(self.timeout / 4);
+        });
+    }
+
+    /// Notes that a heartbeat has been answered which could have been held `until` then.
+    pub fn note_answer(&mut self, member: MemberId, until: Instant) {
+        self.heard.entry(member).and_modify(|heard| {
+            if heard.held_until <= until {
+                heard.held_until = heard.at;
+            }
+        });
+    }
+
+    /// Notes whether a member that was just heard has no run.
+    pub fn note_idleness(&mut self, member: MemberId, is_idle: bool) {
+        self.heard.entry(member).and_modify(|heard| heard.is_idle = is_idle);
     }
 
     /// Keeps what a member that was just heard says of its health.
@@ -90,6 +114,7 @@ impl Detector {
     pub fn note_version(&mut self, member: MemberId, has: Option<u64>, latest: Option<u64>) {
         self.heard.entry(member).and_modify(|heard| {
             let before = heard.stuck_at.filter(|&(version, _)| version == has);
+            heard.is_joining = has.is_none();
             heard.stuck_at = (has < latest).then(|| before.unwrap_or((has, heard.at)));
         });
     }
@@ -218,8 +243,16 @@ impl Detector {
             self.last_mass_silence.is_some_and(|at| now - at < doubt) && !self.is_split(members, now);
         let limit = if in_doubt { longest } else { self.timeout };
         let missed = self.missed.filter(|&(_, since)| now - since > self.timeout).map(|(member, _)| member);
-        // A member misses its answer only after a second hold, so its leeway counts twice.
-        let limit_of = |id| self.heard.get(&id).map_or(limit.max(doubt), |heard| limit + heard.leeway);
+        // A member misses its answer only after a second hold, which may be the usual one even if the first was short.
+        let beat = self.timeout / 4;
+        let second =
+            |heard: &Heard| heard.leeway.max(usual_interval(beat, members.len(), heard.is_idle) - beat);
+        // One that searches for the leader, or joins amid a crowd, pauses for longer.
+        let limit_of = |id| match self.heard.get(&id) {
+            Some(heard) if heard.is_joining => (limit + second(heard)).max(doubt),
+            Some(heard) => limit + second(heard),
+            None => limit.max(doubt),
+        };
         members
             .iter()
             .filter(|&&id| self.silence(id, now) > limit_of(id) || missed == Some(id))

@@ -216,6 +216,41 @@ fn half_a_crowd_is_evicted_as_soon_as_one_member_would_be_unless_some_of_it_come
     assert_eq!([false, true].map(first_eviction), [Some(25), Some(33)]);
 }
 
+/// The second at which member 0 of a thousand is evicted, if it is heard only as `at_first` has it.
+fn eviction_among_a_thousand(at_first: impl Fn(&mut Detector, Instant)) -> Option<u64> {
+    let (at, members) = (clock(), Vec::from_iter(0..1_000));
+    let mut detector = Detector::new(TIMEOUT, at(0));
+    detector.hear(0, true, at(0));
+    at_first(&mut detector, at(0));
+    (1..40).find(|&second| {
+        (1..1_000).for_each(|member| detector.hear(member, true, at(second)));
+        !detector.overdue(&members, at(second)).is_empty()
+    })
+}
+
+#[test]
+fn a_late_copy_of_a_heartbeat_does_not_get_a_member_evicted_while_its_next_is_held() {
+    let evicted = |is_answered: bool| {
+        eviction_among_a_thousand(|detector, now| {
+            let hold = Duration::from_secs(5);
+            detector.note_hold(0, hold);
+            if is_answered {
+                detector.note_answer(0, now + hold);
+            }
+            detector.hear(0, true, now);
+            detector.note_hold(0, Duration::ZERO);
+            detector.note_answer(0, now);
+        })
+    };
+    assert_eq!([false, true].map(evicted), [Some(13), Some(6)]);
+}
+
+#[test]
+fn after_a_short_hold_a_member_of_a_crowd_has_time_for_a_usual_one_and_a_joiner_for_its_search() {
+    assert_eq!(eviction_among_a_thousand(|detector, _| detector.note_idleness(0, true)), Some(7));
+    assert_eq!(eviction_among_a_thousand(|detector, _| detector.note_version(0, None, Some(1))), Some(11));
+}
+
 proptest! {
     #[test]
     fn among_three_zones_none_has_half_the_voters_and_the_choice_is_final(

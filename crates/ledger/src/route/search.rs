@@ -51,7 +51,9 @@ impl Router {
     /// Sends a heartbeat until a leader answers it, or the call timeout is over.
     pub async fn beat(&self, beat: Beat) -> Outcome {
         let config = &self.context.config;
-        let bounded = timeout(config.call_timeout.max(config.failure_timeout), self.search(beat));
+        // In a crowd the first call is held for longer, and so is the last.
+        let limit = config.call_timeout.max(config.failure_timeout) + self.context.spread() * 2;
+        let bounded = timeout(limit, self.search(beat));
         let Some(Ok(outcome)) = self.context.stop.run_until_cancelled(bounded).await else {
             return Err(self.outage());
         };

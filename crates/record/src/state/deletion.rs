@@ -77,7 +77,8 @@ impl State {
         let parts = file.parts.clone();
         self.release_parts(Whole::File(hash), parts);
         self.expected_uploads.remove(&hash);
-        self.members.values_mut().for_each(|enrolled| _ = enrolled.fetches.remove(&hash));
+        let relieved = self.members.iter_mut().filter_map(|(&id, it)| it.fetches.remove(&hash).then_some(id));
+        Vec::from_iter(relieved).into_iter().for_each(|id| _ = self.touch(id));
         self.order_sweep(Some(Condemned::new(&hash, dataset)));
     }
 

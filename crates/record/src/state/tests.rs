@@ -197,6 +197,19 @@ fn a_deletion_wakes_no_member_of_a_large_cluster_and_each_hears_only_what_it_has
 }
 
 #[test]
+fn a_member_of_a_large_cluster_hears_that_it_need_not_fetch_a_deleted_file() {
+    let mut state = State::sample(9);
+    state.take(Command::AdoptFormat26).unwrap();
+    state.take(Command::Unsound { member: 1, hash: HASH }).unwrap();
+    assert_eq!(state.assignments(1).unwrap().owed_copies, 1);
+    let has = state.assignments_version(1);
+    state.order(Order::DeleteDataset(1)).unwrap();
+    assert!(
+        matches!(state.news_for(1, has), Reply::Heard { assignments: Some((_, now)), .. } if now.owed_copies == 0)
+    );
+}
+
+#[test]
 fn what_nodes_ask_about_all_members_is_as_long_among_many_as_among_few() {
     let lengths = [10, 120].map(|members: u64| {
         let mut state = State::sample(9);
