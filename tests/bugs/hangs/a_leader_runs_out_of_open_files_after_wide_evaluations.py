@@ -40,4 +40,7 @@ with nodes_of(NODES, 400) as cluster:
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: most_open() <= LIMIT * 5 // 8, "idle links to close")
     kept = most_open()
+    if kept <= LIMIT * 3 // 4:
+        for node in range(NODES):
+            cluster.await_ready(node)
 verdict(kept > LIMIT * 3 // 4, f"a node of the idle cluster keeps {kept} of its {LIMIT} files open")

@@ -9,12 +9,11 @@ cause on real nodes: what a member gets for each probe of its readiness, across 
 program that is less than a list of the members.
 """
 
-import contextlib
 import statistics
 import tempfile
 import time
 
-from cluster import Cluster, Refused, members, metric, wait_until
+from cluster import Cluster, members, metric, wait_until
 from verdict import needs, verdict
 
 NODES, PROBED, PROBES = 30, 5, 20
@@ -26,8 +25,7 @@ def bytes_per_probe(cluster, node):
     """Without what the node gets anyway, so that a slow machine adds nothing."""
     began, before = time.monotonic(), metric(cluster, "received_bytes_total", node)
     for _ in range(PROBES):
-        with contextlib.suppress(Refused):
-            cluster.request("GET", "/v1/ready", node=node)
+        cluster.await_ready(node)
     return (metric(cluster, "received_bytes_total", node) - before - IDLE * (time.monotonic() - began)) / PROBES
 
 
