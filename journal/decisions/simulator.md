@@ -88,9 +88,21 @@ These fixes were undone in turn. A scene has 20 of CI's seeds.
 
 Its first run found that [the advice flickered](../bugs/objection-shown-before-it-is-saved.md) beside a working cluster, under the new rule.
 
+With four more scenes, CI's seeds are 0..580, and each scene still has 20. These were undone in turn on those seeds:
+
+| Undone | Scene | Seeds that failed |
+|---|---|---|
+| the cache is dropped when the ledger is opened | `failed_syncs` | 6 of 20 |
+| advice waits for its writes | `stop_at_the_advice` | 20 of 20 |
+| the note is synced | `tables_on_bad_disks` | 17 of 20 |
+| [a save asks about its file](../bugs/late-notes.md#a-power-cut-just-after-a-late-copy) | `late_copies` | 16 of 20 |
+| [every change has a joint entry](../bugs/a-third-seat-without-a-joint-entry.md) | `unheard_return` | 20 of 20 |
+| [one of two voters can move](../bugs/one-of-two-voters-moves.md) | `one_of_two_moves` | 17 of 20 |
+| [a moved folder speaks until the change has ended](../bugs/moves-amid-a-start.md#one-folder-counted-twice) | `moved_voter_counts_twice` | 5 of 20 |
+
 ## What is not simulated
 
-- **Two releases.** An upgrade is a restart under another build's name, with the same code. `scripts/test-upgrade` runs real ones.
+- **Two releases.** An upgrade is a restart under another build's name, with the same code. `tests/test_upgrade_under_faults.py` and `scripts/test-upgrade` run real ones.
 - **Full and hung disks,** torn blocks, and files or folders that a power cut unmakes. Nor a failure while a node first opens its folder.
 - **The rest of the node:** its HTTP, its runs, and uploads in parts. Clusters of one and receipts are not, either.
 - Wrong clocks, zones, bandwidth, and races between threads.
