@@ -90,6 +90,15 @@ That equals a copy that was saved and erased at once: the file's era has ended, 
 
 **Cost.** One more reading of the ledger for each new copy, and a node that reaches no leader saves none. **Test.** The scene `late_copies`.
 
+## Voters that are put back in place
+
+Half the voters held no copy of a table, and got a snapshot from their last ten minutes written over them in place, while the holders' folders were cleared first. The table was erased (`lost-data/voters_that_are_put_back_in_place_vouch_for_holders_that_were_cleared`).
+We had taken that for a move of the holders, which no program could tell from it. But it looked so only because those voters had not renewed their notes since the snapshot.
+
+**Fix.** An upload now also waits for the notes of a majority of the voters, for 10 s at most (`node/src/datasets/noting.rs`). Each is a new file, so an older one that is written over it shows, and every half of the voters has one. The case then passed in nine runs of nine.
+
+**Cost.** Each upload makes up to five more nodes read the ledger and sync twice, beside the holders. Uploads that come together share that. We have not timed it.
+
 ## What cannot be mended
 
 `lost-data/a_disk_that_is_rolled_back_erases_a_table_that_was_acknowledged_since` rolls back the block devices under all voters and holders. Compare two pasts:
@@ -105,7 +114,6 @@ One promise must give way. Setting files aside after every stop of the whole clu
 The same holds whenever what is put back equals a sound state, inodes included:
 
 - The originals are kept, the cluster runs on copies, and then goes back to the originals (`going_back_to_the_original_folders_erases_a_table_that_was_acknowledged_since`).
-- Half the voters hold no copy of the table, and get a snapshot from their last ten minutes written over them in place, while the holders' folders are cleared first. That equals a move of the holders (`voters_that_are_put_back_in_place_vouch_for_holders_that_were_cleared`). 252daf64 kept the table if a cleared holder happened to lead, in 2 of 6 runs. One procedure on all nodes does show.
 - A folder of format 23 has a note that names no inode. If its ledger is copied over in place and its later note is removed, it equals a folder that is being upgraded (`folders_of_format_23_that_are_put_back_in_place_erase_an_acknowledged_table`).
 
 One more is known only from reading the code. While a silent voter would decide, a voter that has gone back waits up to 15 s before it declares the break. If all such voters die in that time, those that missed the upload may teach their successors.

@@ -32,7 +32,7 @@ The wrong guess was that inodes could go altogether. Without them, a folder that
 
 **What it costs.**
 
-- When a voter starts or gets its vote, it sweeps up to twice more, and asks each voter once. Without files it also renews the note every ten minutes. A cluster of one does neither, and an upload waits for nothing new.
+- When a voter starts or gets its vote, it sweeps up to twice more, and asks each voter once. Without files it also renews the note every ten minutes. A cluster of one does neither. An upload waited for nothing new at first, and [now does](../bugs/late-notes.md#voters-that-are-put-back-in-place).
 - A voter that starts on a copy waits for up to 15 s with its first sweep, if a silent voter would decide. Then it declares a break. Any other copy waits that long for any silent voter.
 - A break that was declared in vain also sets aside the files of any node that is copied before it has renewed its note, which takes up to ten minutes.
 - If most voters are copied at once, their files are always set aside. Before, that depended on who led.

@@ -100,6 +100,8 @@ With four more scenes, CI's seeds are 0..580, and each scene still has 20. These
 | [one of two voters can move](../bugs/one-of-two-voters-moves.md) | `one_of_two_moves` | 17 of 20 |
 | [a moved folder speaks until the change has ended](../bugs/moves-amid-a-start.md#one-folder-counted-twice) | `moved_voter_counts_twice` | 5 of 20 |
 
+Fresh seeds from 7,000,000 were then run on crowded cores, and stopped after about 1,720. None failed. The 20,000 that were asked for have not been run.
+
 ## What is not simulated
 
 - **Two releases.** An upgrade is a restart under another build's name, with the same code. `tests/test_upgrade_under_faults.py` and `scripts/test-upgrade` run real ones.

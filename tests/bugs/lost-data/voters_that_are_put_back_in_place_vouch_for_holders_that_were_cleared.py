@@ -1,7 +1,7 @@
 """Eight nodes go back to a snapshot of a moment ago, which knows a table only as a loan. Most voters hold no copy,
 and are written over in place. The holders' folders are cleared first. When the loan ends, every copy is erased.
 
-It breaks P94. The disks equal those of a cluster whose holders were only moved, so no program can tell."""
+It breaks P94. A right program leaves a trace of the upload on most voters, which the older files do not cover."""
 
 import shutil
 

@@ -1,6 +1,7 @@
 //! Having the holders of a dataset bring their [notes](super::history) up to date, before the dataset is acknowledged.
 //!
 //! A ledger from before that moment may know the same file as something else, and later delete it. The notes unmask it.
+//! Most voters renew theirs too, or older folders that are written over them in place would [vouch](super::continuity) for the holders.
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
@@ -19,6 +20,8 @@ use crate::calls;
 const WANTED: usize = 2;
 /// How long the second is waited for.
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a majority of the voters is waited for. They can lag so much only if their disks of datasets fail.
+const VOTERS_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Datasets {
     /// Returns once the holders of a dataset have noted all that the ledger has recorded so far.
@@ -29,8 +32,8 @@ impl Datasets {
 
     /// The same, given the holders of each file.
     pub(super) async fn have_noted_by(&self, files: &[Vec<SocketAddr>]) -> Result<(), api::Error> {
-        let mut answers = JoinSet::new();
-        for &holder in files.iter().flatten().unique() {
+        let (mut answers, voters) = (JoinSet::new(), self.ledger.voters());
+        for &holder in files.iter().flatten().chain(&voters).unique() {
             let endpoint = self.endpoint.clone();
             answers.spawn(async move { (holder, calls::ask(&endpoint, holder, &TakeNote, PATIENCE).await) });
         }
@@ -39,8 +42,14 @@ impl Datasets {
             let count = |holders: &[_]| holders.iter().filter(|&it| noted.contains(it)).count();
             files.iter().all(|holders| count(holders) >= notes.min(holders.len()))
         };
-        while !each_has(WANTED, &noted) {
-            let patience = if each_has(1, &noted) { SHORT_PATIENCE } else { PATIENCE };
+        let lacks_voters =
+            |noted: &HashSet<_>| 2 * voters.iter().filter(|&it| noted.contains(it)).count() <= voters.len();
+        while !each_has(WANTED, &noted) || lacks_voters(&noted) {
+            let patience = match () {
+                _ if !each_has(1, &noted) => PATIENCE,
+                _ if lacks_voters(&noted) => VOTERS_PATIENCE,
+                _ => SHORT_PATIENCE,
+            };
             let Ok(Some(answer)) = timeout_at(began + patience, answers.join_next()).await else { break };
             if let Ok((holder, Some(is_noted))) = answer {
                 answered.insert(holder);
