@@ -12,7 +12,7 @@ const REACH: f64 = 3e-4;
 /// Over a step this short, a gradient predicts the change far better than the noise allows it to be measured.
 pub const SHORT_STEP: f64 = 1e-5;
 /// Over a step this short, noise swamps the change.
-const TINY_STEP: f64 = 1e-7;
+pub const TINY_STEP: f64 = 1e-7;
 /// A finite difference changes one parameter, or two if the other end is a step too, as it can be in a pool of workers.
 const MOST_CHANGED: usize = 2;
 /// A gradient serves any step within this [distance by its information](distance_by). The slope that it predicts there is off
@@ -46,8 +46,17 @@ pub struct Earlier {
     pub gradient: Known,
     /// The places of the parameters that it has the curvature by, or is expected to.
     pub curvature: Vec<usize>,
+    /// Any that it ends.
+    pub row: Option<Row>,
     /// If it has not ended: the last evaluation whose gradient decides whether those expectations are right, perhaps itself.
     pub hangs_on: Option<u64>,
+}
+
+/// An even row of three points. Its step is along one of the client's own coordinates.
+pub struct Row {
+    pub step: Vec<f64>,
+    /// Its first point, if its middle is the centre of the differences. Such a middle is asked for twice.
+    pub tip: Option<u64>,
 }
 
 /// What is known of an earlier point's gradient.
@@ -85,6 +94,7 @@ impl Earlier {
         };
         Self {
             seq,
+            row: point.row(before),
             point,
             base: tie.map(|it| it.base),
             gradient: Known::Expected(places),
