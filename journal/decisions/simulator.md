@@ -97,7 +97,6 @@ With four more scenes, CI's seeds are 0..580, and each scene still has 20. These
 | the note is synced | `tables_on_bad_disks` | 17 of 20 |
 | [a save asks about its file](../bugs/late-notes.md#a-power-cut-just-after-a-late-copy) | `late_copies` | 16 of 20 |
 | [every change has a joint entry](../bugs/a-third-seat-without-a-joint-entry.md) | `unheard_return` | 20 of 20 |
-| [one of two voters can move](../bugs/one-of-two-voters-moves.md) | `one_of_two_moves` | 17 of 20 |
 | [a moved folder speaks until the change has ended](../bugs/moves-amid-a-start.md#one-folder-counted-twice) | `moved_voter_counts_twice` | 5 of 20 |
 
 Fresh seeds from 7,000,000 were then run on crowded cores, and stopped after about 1,720. None failed. The 20,000 that were asked for have not been run.

@@ -104,6 +104,4 @@ In the simulator, a quarter of 1,000 members were cut off from the leader and fr
 
 - A run's assignment lists its gang, so the leader sends a gang of 1,000 about 40 MB at its start and at each handover.
 - The node that spreads a fit's pieces of predictors reads the whole status, once for each anchor and after each change of members.
-- When the leader's port [closes to new connections](../bugs/port-closed-to-new-connections.md), requests still fail until the lead has moved. They could share the heartbeats' connection meanwhile.
 - The leader's load is at its peak with 500 members, or with 1,000 that all have work.
-- The first member of a wide gang asks the others one by one whether the run is stuck, and gives up after 7.5 s.
