@@ -102,6 +102,8 @@ In the simulator, a quarter of 1,000 members were cut off from the leader and fr
 
 ## What is open
 
+- **The crowd test with 1,000 members fails again, at a later step.** It passed twice on seed 1. With [the mended detector](../bugs/living-members-taken-for-lost.md#members-that-had-just-joined-were-evicted), and other work merged, the change of leader is still within its limit (325 against 369).
+  But under the overload one more office began between 30 and 60 s after the pause, where none may. So relief is only just enough there. This was not traced. CI runs 200 members, which pass.
 - A run's assignment lists its gang, so the leader sends a gang of 1,000 about 40 MB at its start and at each handover.
 - The node that spreads a fit's pieces of predictors reads the whole status, once for each anchor and after each change of members.
 - The leader's load is at its peak with 500 members, or with 1,000 that all have work.
