@@ -152,6 +152,8 @@ pub fn one_of_two_moves(world: &mut World) {
                 world.linger(500);
             }
             world.readdress_at_any_time(mover);
+            // The cut goes by address, and would return with the old one.
+            world.mend_the_network();
             world.restart(&[mover, other][..random_range(1..=2)]);
             if random() {
                 return world.expect_work(&[mover, other]);
