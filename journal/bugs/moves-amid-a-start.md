@@ -38,5 +38,6 @@ A change from three voters to five now waits, as one among three does, until eve
 
 The scene `moved_voter_counts_twice` stops all nodes just as the moved one hears of its vote. It failed in 5 of 20 seeds even with that fix: the folder stopped speaking for its old seat, though the log still ended with both sets.
 It now speaks for that seat until the two addresses share a set, or the old one has none. The gate weighs each set by itself, so no disk counts twice.
+The moved node must also take note of its own announcement, or it waits at the gate for its own disk: 13 of 100 seeds failed without that.
 
 **Tests.** That scene, and `hangs/a_moved_voter_counts_twice_and_a_stop_then_keeps_the_cluster_down`.
