@@ -219,7 +219,7 @@ def sound_errand():
     """A `Help` of node/src/crew.rs. It is too long for babble to come upon."""
     rows = range(20)
     places, noise = (0, [(row * 0.37 % 1, row * 0.59 % 1) for row in rows]), (1, [0.1 for _ in rows])
-    marks, extent = (0, 0, 0, 0, [], 0.0, [], 0, 0, 0), ((1.0, 0.0), (0.01, 0.0), 0.0, 0, (0.0, 0.0))
+    marks, extent = (0, 0, 0, 0, [], 0.0, [], 0, 0, 0, 0), ((1.0, 0.0), (0.01, 0.0), 0.0, 0, (0.0, 0.0))
     marked = (places, noise, [], 0, (1, [row % 2 for row in rows]), 0, (0, ([], 0)), [], marks, 0, extent)
     vectors, levels = [(0, 1.0), (1, [row % 5 - 2.0 for row in rows])], ([row % 3 for row in rows], 3)
     terms = [(list(rows[:16]), 0, (1.0, 1.0)), (list(rows), 16, (1.0, 0.0))]
