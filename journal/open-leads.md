@@ -12,7 +12,6 @@ Each comes from reading or from one sighting, by independent testing or review o
 | R withholds the p-value of stations under `network` even if the static and the effects' variances are fixed at 0 | seen |
 | A smooth field on roads takes twice as long as with 2bd36ceb over three points, and 1.7 times the memory, since a series drops degrees on top of its tolerance | [measured](runs/later-paths-against-2bd36ceb.md#the-roads) |
 | `plan` accepts over 100 million sites, though uploads stop there | seen once |
-| `restore b --dir b` writes into the backup | seen once |
 | After refusing 99 million rows, a node worked for 14 s more | seen once |
 | A killed first start leaves a `ledger.part.*` behind | seen |
 | Stand-in threads pass the limit of one worker for each 384 MiB | reading |
@@ -31,3 +30,8 @@ Each comes from reading or from one sighting, by independent testing or review o
 | A node was [1% over its `--memory`](runs/separate-machines.md#one-machine); work [waited 66 s](runs/separate-machines.md#a-thousand-machines) after a leader's loss on 1,000 machines; and an analyst had [no answer for a minute](bugs/unanswered-analyst.md) on 512 | each seen once in an earlier release, and never explained |
 | A fit of 800,000 sites in cities started at 180 times its variance, and took seven evaluations. Two mirror images of its file took two and three | [seen with two releases](runs/whole-paths-on-machines.md#twelve-whole-fits) |
 | On smooth spheres the bound's term `passes` is up to 1.7 times that of 252daf64. No case needed more attempts | [seen](bugs/turns-on-smooth-spheres.md) |
+| `/v1/ready` does not wait until a moved folder has noted its new address, so a second move at once may leave the cluster waiting | seen with two voters, in [a design that was taken out](bugs/one-of-two-voters-moves.md) |
+| A node that is both full and cut off may keep its map's run for good. A refusal for full disks skips the confirmation of its token | reading |
+| `cholla fit` of 30,000 sites on 54 nodes of 400 MiB is refused as needing 15,399 MiB, though a plain evaluation succeeds | seen with two builds |
+| A backup into a folder that exists, if killed between its two renames, leaves a draft that the next backup does not remove, since it refuses that folder | seen |
+| The audit's `keeps_quota` takes a paged listing for a snapshot, and so can count a deleted dataset beside its successor | seen once |
