@@ -98,6 +98,7 @@ We had taken that for a move of the holders, which no program could tell from it
 **Fix.** An upload now also waits for the notes of a majority of the voters, for 10 s at most (`node/src/datasets/noting.rs`). Each is a new file, so an older one that is written over it shows, and every half of the voters has one. The case then passed in nine runs of nine.
 
 **Cost.** Each upload makes up to five more nodes read the ledger and sync twice, beside the holders. Uploads that come together share that. We have not timed it.
+Voters of format 23 give no note, so amid an upgrade there may be no such majority. With one of them paused, an upload then waits the whole 10 s: the independent testing saw that in three runs of three. It is open.
 
 ## What cannot be mended
 

@@ -17,3 +17,4 @@ In such profiles the worst error of a slope grew from 1.6e-4 to 2.6e-3, or to 7e
 **A cure, not tried.** Below 1e-5, demand sides within a factor of 100 of each other. Let a lone row wait for a second before it pays.
 
 **Test.** `clients/plain_searches_pay_for_curvatures`, expected to fail. A search's path decides, so it may also pass.
+The change made `forward_second_differences_share_one_curvature` weaker in this respect: the step that must pay nothing went from 1e-6 to 1e-8.

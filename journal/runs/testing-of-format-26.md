@@ -13,10 +13,11 @@ All of it was done by models that had not written the code, on one crowded machi
 | Splits | 3, all mended | 11 flaps of half the zones, with their twins' bits |
 | The gate, and large clusters | 2, both mended | upgrades under load from formats 23 and 24 |
 | Changes of voters | 4, all in [the part that was taken out](../bugs/one-of-two-voters-moves.md) | 216 uploads that raced with deletions |
-| The last mends of the clients | 4, all open: [two](../bugs/replicates-in-a-false-order.md), [one](../bugs/labels-from-two-columns.md) and [one](../bugs/searches-pay-for-curvatures.md) | |
+| The last mends | 5, all open: [a slow upload](../bugs/late-notes.md#voters-that-are-put-back-in-place), and in the clients [two](../bugs/replicates-in-a-false-order.md), [one](../bugs/labels-from-two-columns.md) and [one](../bugs/searches-pay-for-curvatures.md) | 30 optimizers' paths; 412 uploads under faults; no sound run was taken for stuck |
 
 **The record of requests,** before these fixes: 13,471 requests on 14 nodes, under 49 faults and an upgrade. The worst of 1,696 answers was 1.1e-9 from an independent reference.
 With the operator's walks, 106 promises held, 176 were not tried, and P51, P94 and N105 were broken by the two finds.
+The same load ran again on f72fbd2c, for five minutes with 20 kinds of fault. All 14 rules that applied held, over 4,754 requests, and the worst of 1,180 answers was 4.7e-10 off.
 
 ## Cases that are weaker than their originals
 
