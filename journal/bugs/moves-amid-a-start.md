@@ -25,7 +25,7 @@
 Seeds 4005342, 4011622, 4016801 and 4017563 moved a voter after the third node had been away for long enough to lose its seat. One of two voters [cannot move](../decisions/small-clusters.md#where-waiting-is-the-only-safe-answer), so the simulator demanded what the design rules out.
 
 It still makes that move, and still waits its 120 s. Only if the latest log then has the old address among two voters does the node get that address back. The cluster must then work, and deny nothing. No seed that passed takes another course by this.
-Only the scene of random faults has this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.
+Only the scenes of random faults and of such a move have this exception, as [a review](../runs/review-of-moves-and-lengths.md#the-simulators-exception) asked.
 
 [An attempt to let such a voter move](one-of-two-voters-moves.md) lost saved results, so the exception stays.
 
@@ -37,7 +37,7 @@ If all stopped amid that change, the gate needed the old address, for which the 
 A change from three voters to five now waits, as one among three does, until every voter of the new set has taken a fresh entry. To count by the disks' ids was the other option. It fails once the old address has been evicted, and it would deny a vote to a copied folder.
 
 The scene `moved_voter_counts_twice` stops all nodes just as the moved one hears of its vote. It failed in 5 of 20 seeds even with that fix: the folder stopped speaking for its old seat, though the log still ended with both sets.
-It now speaks for that seat until the two addresses share a set, or the old one has none. The gate weighs each set by itself, so no disk counts twice.
+It now speaks for that seat until the two addresses share a set, or the old one has none. A review found that this let an old clone of one voter's folder count twice, at another voter's address: its log lacks the set that has both. So the gate also checks that by the newest log. Only a unit test in `survey/mod.rs` shows it.
 The moved node must also take note of its own announcement, or it waits at the gate for its own disk: 13 of 100 seeds failed without that.
 
 **Tests.** That scene, and `hangs/a_moved_voter_counts_twice_and_a_stop_then_keeps_the_cluster_down`.

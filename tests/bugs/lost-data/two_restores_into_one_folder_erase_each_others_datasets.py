@@ -43,7 +43,7 @@ with Nodes(1, seeds=1) as nodes:
         nodes.new_fit(nodes.upload(sites(count)))
     assert not nodes.command("backup", backup := nodes.directory / "backup").returncode
     assert not restored(together=False), "the control"
-    for attempt in range(10):
+    for attempt in range(20):
         if seen := restored(together=True):
             verdict(True, f"in attempt {attempt + 1}: {seen}")
 verdict(False, "every restore that reported success was whole")
